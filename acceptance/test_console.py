@@ -48,7 +48,7 @@ def test_an_alert_leads_to_its_ring_its_path_and_downloads_in_which_ids_stay_tex
     expect(page.locator("#alerts li")).to_have_count(1)
     client.close(client.send([(ids[1], ids[2], 1)]))
     expect(page.locator("#alerts li").first).to_contain_text("has 3 accounts, 1 flagged; 1 joined")
-    page.locator("#alerts a").first.click()
+    page.locator("#alerts li > a").first.click()
     expect(page.locator("#path a")).to_have_text(ids[::-1])
     expect(page.locator(".link.on-path")).to_have_count(2)
     with page.expect_download() as download:
@@ -84,8 +84,8 @@ def test_a_dense_ring_is_drawn_whole_and_a_huge_one_from_an_account_outwards(sta
     page.screenshot(path=TOOLS / "console-huge-ring.png")
     page.locator(".member.flagged").click()
     expect(page.locator("#path")).to_have_text("This account is flagged.")
-    page.get_by_role("button", name="Download evidence").click()
-    expect(page.locator("#ring")).to_contain_text("evidence is given for up to 100000")
+    expect(page.locator("#ring")).to_contain_text("Evidence is given for up to 100,000 accounts")
+    expect(page.get_by_role("button", name="Download")).to_have_count(0)
 
 
 def test_it_says_what_is_wrong_as_nodes_fail(start_cluster, page):
@@ -99,6 +99,7 @@ def test_it_says_what_is_wrong_as_nodes_fail(start_cluster, page):
     page.screenshot(path=TOOLS / "console-node-down.png", full_page=True)
     cluster.kill(1)
     expect(page.get_by_role("status")).to_contain_text("no current view")
+    expect(page.locator("#nodes .unknown")).to_have_count(3)
     cluster.kill(0)
     expect(page.get_by_role("status")).to_contain_text("does not answer")
 

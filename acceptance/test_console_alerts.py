@@ -18,7 +18,7 @@ def test_flagged_rings_come_first_among_the_parts_of_a_broken_ring(start_cluster
     client.send([(0, True)], input="ignored")
     flag(client, 500)
     visit(page, client)
-    expect(page.locator("#alerts a")).to_have_text([str(it) for it in [80, 500, *range(50)]])
+    expect(page.locator("#alerts li > a")).to_have_text([str(it) for it in [80, 500, *range(50)]])
     expect(page.locator("#alerts")).to_contain_text("Epoch 1 has 30 more alerts of rings without a flagged account.")
 
 
@@ -32,14 +32,14 @@ def test_a_full_list_offers_the_alerts_that_it_has_dropped(start_cluster: Start,
     for shown in "1,050 alerts in epochs 1 to 21. Earlier", "1,100 alerts in epochs 0 to 21.":
         page.get_by_role("button", name="Show earlier alerts").click()
         expect(covered).to_contain_text(shown)
-    expect(page.locator("#alerts a")).to_have_count(1100)
+    expect(page.locator("#alerts li > a")).to_have_count(1100)
 
 
 def test_new_alerts_move_no_row_under_the_pointer_and_keep_the_focus(start_cluster: Start, page: Page) -> None:
     client = start_cluster(nodes=1).client()
     flag(client, 1)
     visit(page, client)
-    links = page.locator("#alerts a")
+    links = page.locator("#alerts li > a")
     links.first.focus()
     links.first.hover()
     place = links.first.bounding_box()
@@ -56,7 +56,7 @@ def test_an_alert_that_failed_to_open_is_tried_again_as_of_its_epoch(start_clust
     flag(client, 1)
     finish(client)
     visit(page, client)
-    ring, link = page.locator("#ring"), page.locator("#alerts a")
+    ring, link = page.locator("#ring"), page.locator("#alerts li > a")
     for again in link, page.get_by_role("button", name="Find"):
         expect(search(page, "1")).to_contain_text("As of epoch 1")
         page.route("**/v1/accounts/1?*", lambda route: route.abort(), times=1)

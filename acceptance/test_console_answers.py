@@ -108,7 +108,7 @@ def test_a_large_ring_is_drawn_with_every_link_and_flag_and_can_be_explored(star
 
 def test_it_shows_the_latest_alerts_however_old_and_offers_what_it_omits(start_cluster: Start, page: Page) -> None:
     client = start_cluster(nodes=1).client()
-    alerts, covered = page.locator("#alerts a"), page.locator("#alerts-covered")
+    alerts, covered = page.locator("#alerts li > a"), page.locator("#alerts-covered")
 
     def flag(accounts: range, quiet_epochs: int) -> list[str]:
         client.send([(it, True) for it in accounts], input="flags")
@@ -146,7 +146,7 @@ def test_it_says_which_alerts_expired_before_it_could_read_them(start_cluster: S
     client.send([(1, True)], input="flags")
     finish(client)
     visit(page, client)
-    expect(page.locator("#alerts a")).to_have_count(1)
+    expect(page.locator("#alerts li > a")).to_have_count(1)
     page.context.set_offline(True)
     for _ in range(340):
         finish(client)

@@ -3,7 +3,7 @@
 // No alert is passed over in silence: each is in the list, or behind a button that says what it will show.
 
 const PAGE = 50;
-const ALERT_MAX_SIZE = 1000;
+const alertMaxSize = sessionStorage.getItem("max size") ?? "1000";
 // A browser has six connections to a node, and the other panels need some.
 const EPOCHS_AT_A_TIME = 3;
 const NAMED_IN_ALERT = 5;
@@ -66,7 +66,7 @@ function dropOldest() {
 
 // An epoch's alerts of flagged rings and then its others, or null if they are no longer kept.
 async function partsOf(epoch, get) {
-  const read = (query) => get(`/v1/alerts/${epoch}?max_size=${ALERT_MAX_SIZE}&limit=${PAGE}${query}`);
+  const read = (query) => get(`/v1/alerts/${epoch}?max_size=${alertMaxSize}&limit=${PAGE}${query}`);
   try {
     const all = await read("");
     const parts = await Promise.all([true, false].map(async (flagged) => {
@@ -134,18 +134,26 @@ function drawAlerts() {
 }
 
 function describeAlert(alert, { epoch, closed_at, loading }) {
-  const count = (ids, what) => ids.length ? `; ${grouped(ids.length)}${alert.truncated && ids.length === 1000 ? " or more" : ""} ${what}` : "";
-  const what = ` has ${describeSize(alert)}${count(alert.joined, "joined")}${count(alert.left, "left")}`;
-  const time = closed_at ? `, ${closed_at.slice(0, 19).replace("T", " ")} UTC` : "";
-  const when = html("small", {}, `epoch ${epoch}${time}${loading ? ", during a load" : ""} `);
-  const name = ([label, ids]) => {
-    const some = ids.slice(0, NAMED_IN_ALERT).flatMap((id) => [", ", showId(id)]).slice(1);
-    return html("div", { class: "note" }, `${label}: `, ...some, ids.length > NAMED_IN_ALERT ? " and others" : "");
-  };
-  const lists = Object.entries({ Flagged: alert.flagged_members, Cleared: alert.cleared ?? [], Joined: alert.joined, Left: alert.left });
+  // A ring that had no flag before has all its members in `joined`, however long they have been in it.
+  const { was, left, cleared = [] } = alert, joined = was.length ? alert.joined : [];
+  const count = (ids, what) => ids.length && `${grouped(ids.length)}${alert.truncated && ids.length === 1000 ? " or more" : ""} ${what}`;
+  const isOnlyFlags = was.length === 1 && ![joined, left, cleared].some((ids) => ids.length);
+  const reasons = [
+    was.length > 1 && count(was, "flagged rings merged"),
+    count(joined, "joined"),
+    count(left, "left"),
+    count(cleared, "cleared"),
+    !was.length && "it had no flag before",
+    isOnlyFlags && "a member is newly flagged",
+  ];
+  const when = html("small", {}, `epoch ${epoch}${closed_at ? `, ${showTime(closed_at)}` : ""}${loading ? ", during a load" : ""} `);
+  const name = ([label, ids]) =>
+    html("div", { class: "note ids" }, `${label}: `, ...accountLinks(ids.slice(0, NAMED_IN_ALERT), epoch), ids.length > NAMED_IN_ALERT ? "and others" : "");
+  const lists = { Flagged: alert.flagged_members, Cleared: cleared, Merged: was.length > 1 ? was : [], Joined: joined, Left: left };
   // The path from an account that has just joined is what explains the alert.
   const link = accountLink(alert.joined.at(-1) ?? alert.ring, epoch, spell(alert.ring));
-  return html("li", {}, when, link, what, ...lists.filter(([, ids]) => ids.length).map(name));
+  const what = [` has ${describeSize(alert)}`, ...reasons.filter(Boolean)].join("; ");
+  return html("li", {}, when, link, what, ...Object.entries(lists).filter(([, ids]) => ids.length).map(name));
 }
 
 // A caption, and the rings.

@@ -1,7 +1,20 @@
 // A ring's evidence and its members, as files that are named after the ring and the epoch.
 
-function offerDownloads({ ring, epoch }, evidence) {
-  const name = `ring-${ring.replace(/[^\p{L}\p{N}-]/gu, "_").slice(0, 60)}-epoch-${epoch}`;
+const LARGEST_EVIDENCE = 100000;
+
+// A file's name cannot hold every id. One that is changed or cut gets a hash of the whole, so that rings keep apart.
+function inFileName(id) {
+  const plain = id.replace(/[^\p{L}\p{N}-]/gu, "_").slice(0, 60);
+  const hash = [...id].reduce((sum, it) => Math.imul(sum ^ it.codePointAt(0), 16777619), 2166136261) >>> 0;
+  return plain === id ? id : `${plain}.${hash.toString(16)}`;
+}
+
+function offerDownloads({ ring, epoch, size }, evidence) {
+  if (size > LARGEST_EVIDENCE) {
+    const command = html("code", {}, `tidewater export rings --epoch ${epoch} --out rings.csv`);
+    return [html("span", { class: "note" }, `Evidence is given for up to ${grouped(LARGEST_EVIDENCE)} accounts. For the members, run `, command, ".")];
+  }
+  const name = `ring-${inFileName(ring)}-epoch-${epoch}`;
   return [
     ...download("Download evidence", `${name}.json`, async () => JSON.stringify(await evidence(), null, 1)),
     ...download("Download members", `${name}.csv`, async () => membersAsCsv(await evidence())),

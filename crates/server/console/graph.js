@@ -4,9 +4,9 @@ const [GRAPH_WIDTH, GRAPH_HEIGHT, GRAPH_MARGIN] = [560, 380, 40];
 // With more accounts than this, only the two ends of the path are labelled.
 const MOST_LABELLED = 25;
 
-function drawGraph({ members, links, flagged_members }, sought, path, epoch) {
+function drawGraph({ members, links, flagged_members }, sought, path, epoch, newLinks) {
   const nodes = members.map((id) => ({ id }));
-  const edges = links.map(({ from, to }) => ({ source: from, target: to }));
+  const edges = links.map((link) => ({ source: link.from, target: link.to, isNew: newLinks.includes(link) }));
   d3.forceSimulation(nodes)
     .force("links", d3.forceLink(edges).id((node) => node.id).iterations(3))
     .force("apart", d3.forceManyBody().strength(-60))
@@ -21,7 +21,7 @@ function drawGraph({ members, links, flagged_members }, sought, path, epoch) {
   const line = (edge) => {
     const { source, target } = edge;
     const ends = { x1: source.x, y1: source.y, x2: target.x, y2: target.y };
-    return svg("line", { class: isOnPath(edge) ? "link on-path" : "link", ...ends });
+    return svg("line", { class: `link${isOnPath(edge) ? " on-path" : ""}${edge.isNew ? " new" : ""}`, ...ends });
   };
   const dot = ({ id, x, y }) => {
     const marks = [id === sought && "sought", flagged_members.includes(id) && "flagged"].filter(Boolean);

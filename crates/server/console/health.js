@@ -37,3 +37,11 @@ function showHealth(status) {
   };
   byId("nodes").replaceChildren(...status.nodes.map(tile));
 }
+
+// Without a current status, any node may be up or down.
+function doubtNodes() {
+  for (const tile of byId("nodes").children) {
+    tile.className = "unknown";
+    tile.firstChild.data = tile.firstChild.data.replace(/: .*/, ": unknown");
+  }
+}

@@ -14,6 +14,8 @@ const addressOf = (account, epoch) => `#${new URLSearchParams({ account, ...(epo
 // A link that shows an account's ring. Its address can be shared.
 const accountLink = (account, epoch, text = spell(account)) => html("a", { class: "id", href: addressOf(account, epoch) }, text);
 
+const accountLinks = (accounts, epoch) => accounts.flatMap((id) => [accountLink(id, epoch), " "]);
+
 // A route about one account, up to where more parameters may follow. Browsers drop `.` and `..` from paths.
 const about = (collection, id, rest = "") =>
   /^\.\.?$/.test(id) ? `/v1/${collection}/-${rest}?id=${id}&` : `/v1/${collection}/${encodeURIComponent(id)}${rest}?`;

@@ -10,6 +10,7 @@ let hasNumericIds = false;
 function showStale(words) {
   document.querySelector("main").classList.add("stale");
   showVerdict(words, true);
+  doubtNodes();
 }
 
 function showStatus(status) {
@@ -93,6 +94,14 @@ onclick = ({ target }) => void (target.closest("a")?.href === location.href && s
 
 byId("alerts").onpointerleave = drawAlerts;
 byId("earlier-alerts").onclick = showEarlierAlerts;
+
+byId("max-size").value = alertMaxSize;
+byId("filter").onsubmit = (event) => {
+  event.preventDefault();
+  sessionStorage.setItem("max size", byId("max-size").valueAsNumber);
+  // Every epoch has to be read again.
+  location.reload();
+};
 
 byId("search").onsubmit = (event) => {
   event.preventDefault();

@@ -5,7 +5,8 @@ const MOST_DRAWN = 120;
 const MOST_FOLLOWED = 12;
 // The search for accounts to draw ends after so many turns, since an account may have any number of cut links.
 const MOST_TURNS = 2 * MOST_DRAWN;
-const LISTED_LINKS = 100;
+const LISTED = 100;
+const NAMED_AS_NEW = 10;
 
 const describeSize = ({ size, flagged, kinds }) =>
   counted(size, "account") +
@@ -16,6 +17,7 @@ const describeLoad = ({ loading }) => (loading ? " A load was unfinished then, s
 
 async function findRing(account, epoch, get) {
   if (epoch && !/^\d+$/.test(epoch)) throw new Error(`The epoch in this address must be a whole number, not “${epoch}”.`);
+  if (epoch && !Number.isSafeInteger(Number(epoch))) throw new Error(`Epoch ${epoch} has not been announced.`);
   return get(about("accounts", account) + (epoch ? `epoch=${epoch}` : ""));
 }
 
@@ -25,33 +27,92 @@ async function describeRing(account, ring, get) {
   // A number may have been typed with leading zeros.
   const sought = ring.ids ? account : String(BigInt(account));
   const start = [`As of epoch ${epoch}, account `, showId(sought)];
-  const addresses = [accountLink(account, epoch, "The address of this view"), accountLink(account, null, "Show the latest epoch")];
-  const own = await linksOf(sought, null, LISTED_LINKS, read);
-  const neighbours = own.links.length ? listLinks(sought, own, read) : "";
+  const own = await linksOf(sought, null, LISTED, read);
+  const linked = async (after) => {
+    const page = after ? await linksOf(sought, after, LISTED, read) : own;
+    return { ...page, ids: page.links.map((link) => link.to) };
+  };
+  const neighbours = own.links.length ? await listAccounts("neighbours", "Its links, whether they connect or not: ", "More links", linked) : "";
+  const evidence = () => read(about("rings", sought, "/evidence"));
+  const actions = (...downloads) => [html("p", { class: "actions" }, ...downloads), chooseEpoch(account, ring)];
   if (size === 1) {
     const reason = { ignored: "it is ignored", over_limit: "it is over its limit" }[ring.muted];
     const others = own.links.length && "each account that it is linked to is ignored or over its limit";
     const why = reason || others ? ` that connect: ${reason || others}` : "";
+    const mark = flagged ? " It is flagged." : why ? "" : " Nor is it flagged or ignored, so check its spelling.";
     const alone = await read("/v1/links?", { accounts: [sought] });
-    const sentence = html("p", {}, ...start, ` has no links${why}.${flagged ? " It is flagged." : ""}${describeLoad(alone)}`);
-    return [sentence, neighbours, html("p", { class: "actions" }, ...addresses)];
+    const sentence = html("p", {}, ...start, ` has no links${why}.${mark}${describeLoad(alone)}`);
+    return [sentence, neighbours, ...actions(...(flagged ? offerDownloads(ring, evidence) : []))];
   }
 
-  const evidence = () => read(about("rings", sought, "/evidence"));
   const toFlagged = `/v1/paths?from=${encodeURIComponent(sought)}&to_flagged=true&`;
   const nearest = flagged ? await read(toFlagged).catch((error) => error) : {};
   const path = nearest.path ?? [];
   const graph = await (size <= MOST_DRAWN ? evidence() : explore(sought, ring.ring, path, read));
+  const news = await findNews(graph, epoch, get);
   const some = graph.members.length < size
     ? ` Here are ${graph.members.length} near it, with every link among them. Click one, or one of its links below, to go on from there.`
     : "";
   return [
     html("p", {}, ...start, " is in ring ", showId(ring.ring), `, of ${describeSize(ring)}.${describeLoad(graph)}${some}`),
-    drawGraph(graph, sought, path, epoch),
+    drawGraph(graph, sought, path, epoch, news.links),
+    describeNews(news, epoch, Boolean(some)),
     nearest instanceof Error ? note(nearest) : describePath(path, epoch),
     neighbours,
-    html("p", { class: "actions" }, ...offerDownloads(ring, evidence), ...addresses),
+    size > MOST_LABELLED ? await listMembers(sought, graph, ring, read) : "",
+    ...actions(...offerDownloads(ring, evidence)),
   ];
+}
+
+// When the epoch closed, and the ways to other epochs.
+function chooseEpoch(account, { epoch, closed_at }) {
+  const box = html("input", { type: "number", min: 0, value: epoch, "aria-label": "Epoch", required: "" });
+  const links = [[epoch - 1, "Earlier"], [epoch + 1, "Later"], [null, "Show the latest epoch"], [epoch, "The address of this view"]];
+  const form = html(
+    "form",
+    { id: "epochs" },
+    "Epoch", box, html("button", {}, "Go"), html("span", { class: "note" }, closed_at ? `closed at ${showTime(closed_at)}` : ""),
+    ...links.filter(([to]) => to !== -1).map(([to, words]) => accountLink(account, to, words)),
+  );
+  form.onsubmit = (event) => {
+    event.preventDefault();
+    location.hash = addressOf(account, box.valueAsNumber);
+  };
+  return form;
+}
+
+// Which of the drawn links and flags the epoch before lacked. If that cannot be read, it gives the `error`.
+async function findNews({ members, links, flagged_members }, epoch, get) {
+  if (epoch === 0) return { links: [], flags: [] };
+  const pair = ({ from, to }) => JSON.stringify([from, to].sort());
+  try {
+    const before = await get(`/v1/links?epoch=${epoch - 1}`, { accounts: members });
+    const old = new Set(before.links.map(pair));
+    return { links: links.filter((it) => !old.has(pair(it))), flags: flagged_members.filter((id) => !before.flagged_accounts.includes(id)) };
+  } catch (error) {
+    return { links: [], flags: [], error };
+  }
+}
+
+function describeNews({ links, flags, error }, epoch, isPart) {
+  if (error) return html("p", { class: "note" }, `What is new in this epoch is not shown: ${error.message}`);
+  const among = isPart ? " among these accounts" : "";
+  const list = (label, items, show) => {
+    const more = items.length > NAMED_AS_NEW ? `and ${grouped(items.length - NAMED_AS_NEW)} more` : "";
+    return items.length ? html("div", {}, `${label} in this epoch${among}: `, ...items.slice(0, NAMED_AS_NEW).flatMap(show), more) : "";
+  };
+  const ends = ({ from, to }) => [accountLink(from, epoch), "—", accountLink(to, epoch), " "];
+  return html("div", { id: "news", class: "ids" }, list("Newly connected (dashed)", links, ends), list("Newly flagged", flags, (id) => accountLinks([id], epoch)));
+}
+
+// A ring that is drawn only in part has its members read when they are asked for, since that may take a while.
+function listMembers(account, graph, { epoch, size }, read) {
+  const page = async (after) => {
+    if (!after) return graph.members.length === size ? { epoch, ids: graph.members } : { epoch, ids: [], next: "first" };
+    const found = await read(`${about("rings", account, "/members")}limit=${LISTED}&${after === "first" ? "" : `after=${after}&`}`);
+    return { ...found, ids: found.members };
+  };
+  return listAccounts("members", "Its ring's members: ", "List more", page);
 }
 
 const linksOf = (id, after, limit, read) => read(`${about("accounts", id, "/links")}limit=${limit}&${after ? `after=${after}&` : ""}`);
@@ -77,20 +138,20 @@ async function explore(start, ring, path, read) {
   return { members: [...members], links, flagged_members: flagged_accounts, loading };
 }
 
-// The accounts that one is linked to, beginning with a `first` page of them.
-function listLinks(account, first, read) {
-  const [list, more, trouble] = [html("span", {}), html("button", { type: "button" }, "More links"), html("span", { class: "note" })];
-  const add = ({ epoch, links, next }) => {
-    list.append(...links.flatMap(({ to }) => [accountLink(to, epoch), " "]));
+// Accounts in pages, with a button for the next. `page` gives the `ids` after a `next`, or with none the first.
+async function listAccounts(id, caption, label, page) {
+  const [list, more, trouble] = [html("span", {}), html("button", { type: "button" }, label), html("span", { class: "note" })];
+  const add = ({ epoch, ids, next }) => {
+    list.append(...accountLinks(ids, epoch));
     [more.hidden, trouble.textContent] = [!next, ""];
     more.onclick = async () => {
       more.disabled = true;
-      await linksOf(account, next, LISTED_LINKS, read).then(add, (error) => (trouble.textContent = error.message));
+      await page(next).then(add, (error) => (trouble.textContent = error.message));
       more.disabled = false;
     };
   };
-  add(first);
-  return html("p", { id: "neighbours" }, "Its links, whether they connect or not: ", list, more, trouble);
+  add(await page());
+  return html("p", { id, class: "ids" }, caption, list, more, trouble);
 }
 
 function describePath(path, epoch) {

@@ -3,6 +3,7 @@
 //! The library finds the values and leaves them as text, so that no number is rounded.
 
 use std::borrow::Cow;
+use std::cell::RefCell;
 use std::fmt;
 use std::ops::Range;
 
@@ -12,7 +13,7 @@ use serde_json::value::RawValue;
 
 use super::csv_record::{MAX_ROW_BYTES, too_long};
 use super::malformed::Malformed;
-use super::meaning::{self, Vouched};
+use super::meaning::{FieldJudge, Vouched};
 use super::value::Value;
 
 /// Each level is read twice, by its parent and by itself.
@@ -28,6 +29,7 @@ pub struct JsonRow {
     /// Their names, and then their values, end to end.
     names: String,
     values: String,
+    judge: RefCell<FieldJudge>,
 }
 
 struct Field {
@@ -113,7 +115,8 @@ impl JsonRow {
     /// Fails if a field that is not wanted says that the row is deleted.
     pub fn judge(&self, vouched: &Vouched) -> Result<(), Malformed> {
         let mut others = (0..self.fields.len()).filter(|&at| !self.places.contains(&Some(at)));
-        others.try_for_each(|at| meaning::judge_field(self.name(at), self.value_at(at), vouched))
+        let mut judge = self.judge.borrow_mut();
+        others.try_for_each(|at| judge.judge(self.name(at), self.value_at(at), vouched))
     }
 
     fn name(&self, at: usize) -> &str {

@@ -8,6 +8,8 @@
 //! Each cell is judged by itself and its column's name. So a verdict does not depend on the other rows, or
 //! on how they were cut into batches.
 
+use std::collections::HashMap;
+
 use serde::{Deserialize, Serialize};
 
 use super::malformed::Malformed;
@@ -17,6 +19,8 @@ use super::value::{Value, excerpt};
 const ALL: &str = "*";
 /// The longest word that means anything here, in letters.
 const LONGEST_WORD: usize = 24;
+/// The most names whose roles are remembered, and the longest. Records may have any number, of any length.
+const MOST_ROLES: (usize, usize) = (512, 128);
 
 /// The user's word that what is in doubt means nothing special.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -123,9 +127,23 @@ impl OtherColumn {
 
 /// [`OtherColumn::judge`], for a record that names its own fields.
 pub(super) fn judge_field(name: &str, value: Value, vouched: &Vouched) -> Result<(), Malformed> {
-    match Role::of(name).says_deleted(value) && !vouched.has_column(name) {
-        true => Err(deleted(name, value)),
-        false => Ok(()),
+    Role::of(name).judge(name, value, vouched)
+}
+
+/// The same for many records. Working a name's role out takes longer than parsing its field, so that is done once.
+#[derive(Default)]
+pub(super) struct FieldJudge(HashMap<Box<str>, Role>);
+
+impl FieldJudge {
+    pub fn judge(&mut self, name: &str, value: Value, vouched: &Vouched) -> Result<(), Malformed> {
+        let role = self.0.get(name).copied().unwrap_or_else(|| {
+            let role = Role::of(name);
+            if self.0.len() < MOST_ROLES.0 && name.len() <= MOST_ROLES.1 {
+                self.0.insert(name.into(), role);
+            }
+            role
+        });
+        role.judge(name, value, vouched)
     }
 }
 
@@ -191,6 +209,13 @@ impl Role {
             Self::Action
         } else {
             Self::Unknown
+        }
+    }
+
+    fn judge(self, name: &str, value: Value, vouched: &Vouched) -> Result<(), Malformed> {
+        match self.says_deleted(value) && !vouched.has_column(name) {
+            true => Err(deleted(name, value)),
+            false => Ok(()),
         }
     }
 
