@@ -50,3 +50,17 @@ So it takes 1.3 to 1.4 times as long, against an aim of twice. None of these put
 
 An id that no row has named is given the code that it would get. Two such ids can get the same one, which does no harm
 in a plain look-up, but would here make them one account. So the later one is given the next free code.
+
+## Batch ids that last for a time
+
+Closing an epoch for each payment also made the 300 epochs of a batch's id last only 9 s, and a later retry got `410`.
+A checkout that assumes its links closes none, but the trap remains for any cluster with quick epochs.
+
+[`experiments/ids-last-for-a-time.patch`](../experiments/ids-last-for-a-time.patch) keeps ids for as long as
+announcements, from format 19 on. It is not applied, for three reasons:
+
+- About twenty fault tests and reproductions close epochs until ids are forgotten. Each would need `keep = "0s"`, and an
+  independent check of that change.
+- An hour of ids at 300 batches a second is the whole million, in every snapshot. That cost was not measured, and a few
+  minutes may be the better promise.
+- Epochs that replay history age by their own times, so their ids would not last by the clock.
