@@ -88,8 +88,8 @@ Seven tenths of it is the workers', and reading the batches is 8%. By itself, `l
 numbers with any fraction. So `serde_json` splits each object into raw values, and threads take runs of lines.
 
 Each line names its own fields, and working out from a name whether its field could mark a deletion was about a quarter
-of the profile. A reader now remembers that for up to 512 names. A load of 300,000 events took 2.8 and 2.9 s of CPU time,
-in place of 3.7 s twice.
+of the profile. A reader now remembers that for up to 512 names. A load of 300,000 events took 2.8 and 2.9 s of CPU
+time, in place of 3.7 s twice.
 
 ## S3
 

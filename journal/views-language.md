@@ -11,8 +11,9 @@ evidence. An earlier study chose a small SQL that sums tables by ring, in which 
 ## What the patch has
 
 [`experiments/views.patch`](../experiments/views.patch) adds the crate `sql`, of about 1,100 lines, which knows no
-engine. `parse` gives a statement that can be logged. `Catalog::apply` binds it. A view then says what a table's row adds
-to its account's sums, and what row a ring's sums give. The sums can be subtracted, so the engine needs nothing more.
+engine. `parse` gives a statement that can be logged. `Catalog::apply` binds it. A view then says what a table's row
+adds to its account's sums, and what row a ring's sums give. The sums can be subtracted, so the engine needs nothing
+more.
 
 - **The library reads only the expressions.** Its own parser of queries takes many clauses, each of which the binder
   would have to refuse. So the few clauses are asked for in turn, and only screened tokens reach it.
