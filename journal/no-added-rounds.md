@@ -53,12 +53,13 @@ Outliers are no longer remembered. New ones come in every epoch of a large graph
 
 ## Limits that follow a worker's size
 
-The yardstick gives each worker a 512th of scale 1, and so hid a cliff. Sixteen real machines with 64 workers took 300 to 500 ms to
-solve. Each worker had eight times the open segments, but could still send only 16,384 probes ahead. The rest left after the close,
-and went through the forest.
+The yardstick gives each worker a 512th of scale 1, and so hid a cliff. Sixteen real machines with 64 workers took 300
+to 500 ms to solve. Each worker had eight times the open segments, but could still send only 16,384 probes ahead. The
+rest left after the close, and went through the forest.
 
-The limits on probes ahead, on doubt, on reports and on passes now count once for each 786,000 of a worker's vertices. At worst
-that holds about 6 bytes more for a vertex. We counted seed 1 at scale 0.0625 on four workers, which is that load for each:
+The limits on probes ahead, on doubt, on reports and on passes now count once for each 786,000 of a worker's vertices.
+At worst that holds about 6 bytes more for a vertex. We counted seed 1 at scale 0.0625 on four workers, which is that
+load for each:
 
 | | Barriers | Hops | MB after the close | CPU-seconds an epoch: in good time; late |
 |---|--:|--:|--:|--:|
