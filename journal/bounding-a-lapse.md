@@ -52,9 +52,15 @@ Those runs have [cold texts](cold-state.md) too, which do nothing for the second
 stopped at 560,000 and 710,000, with forecasts well under the limit, and so probably on its timeouts. It took 11 steps
 and 1, and peaked at 375 MiB. A third took 980,000 pairs again, and first refused them at 32% of a node's memory.
 
+With a timer, three such nodes took 460,000 text sightings before a batch had waited 8 s. All were killed, and two came
+back once everything had lapsed. They closed one step at the limit, lifted it, and had caught up after 13 s, with a peak
+of 331 MiB.
+
 ## What is left
 
-- Rows that are awaited are still priced as if they all lapsed at once, so a load in one epoch gains nothing.
+- Rows that are awaited are still priced as if they all lapsed at once, so a load in one epoch gains nothing. A node of
+  8 GiB refuses the first epoch of `bench --shape team --scale 0.002` with 668 MiB resident. That is the next
+  bottleneck.
 - The releases that lapses can cause are still reserved for in full.
 - The forecast still infers sizes from the process, and `reserve` still models the job. One counted budget needs state
   that reports its bytes, and a bound like this one on a row of `ignored` or `hub_limits`.

@@ -50,8 +50,9 @@ refuse a parameter that they do not know, and a client must work during a rollin
 
 ## What it gains
 
-One node with two workers ran `bench --shape team`, and gave freed memory back within 0.1 s. "An hour" is an hour's rows,
-in 600 epochs at `--rate 6`. Each cell is one run on a very busy machine. Digests were equal, and the bench's checks passed.
+One node with two workers ran `bench --shape team`, and gave freed memory back within 0.1 s. "An hour" is an hour's
+rows, in 600 epochs at `--rate 6`. Each cell is one run on a very busy machine. Digests were equal, and the bench's
+checks passed.
 
 | Resident bytes a link | Before | After | After, with no `keep_bytes` |
 |---|--:|--:|--:|
@@ -61,12 +62,13 @@ in 600 epochs at `--rate 6`. Each cell is one run on a very busy machine. Digest
 | The same, after an hour in which the node fell behind | 970 | 815 | 707 |
 | 240,000 links that last 330 epochs, after 3,600, far behind | 8,215 | 6,892 | |
 
-So each further link that is loaded takes about 265 bytes, against 390. The first four rows also have the lean checkpoints
-and the work ahead of the close, and their CPU was within 4%. The last has only cold texts and alerts, and took 12% more CPU.
+So each further link that is loaded takes about 265 bytes, against 390. The first four rows also have the lean
+checkpoints and the work ahead of the close, and their CPU was within 4%. The last has only cold texts and alerts, and
+took 12% more CPU.
 
-**That is far from the aim of 150.** We had taken the study's 1,915 bytes to be mostly alerts. In the last row, alerts and
-texts came to only 270 MiB of 1,881. In the second, the history that stays in memory is 170 bytes a link. The rest is the
-graph, its tables, and about 200 MiB that do not follow the links, which we did not break down.
+**That is far from the aim of 150.** We had taken the study's 1,915 bytes to be mostly alerts. In the last row, alerts
+and texts came to only 270 MiB of 1,881. In the second, the history that stays in memory is 170 bytes a link. The rest
+is the graph, its tables, and about 200 MiB that do not follow the links, which we did not break down.
 
 ## What is still in memory
 
