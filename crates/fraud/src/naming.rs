@@ -5,7 +5,7 @@
 //!                                        └─ changed codes ─▶ every worker ─▶ rows withdrawn, and sent again
 //! ```
 //!
-//! No row waits for the close, since a new id gets a [provisional code](crate::newcomers). The worker that finishes a row with such
+//! No row waits, since a new id gets a [provisional code](crate::newcomers). The worker that finishes a row with such
 //! a code keeps a copy for the epoch. A registrar at which two new ids want one code waits until all have come, and
 //! then tells every worker which codes have changed. An epoch ends by releasing the codes of unused ids, so the
 //! next one's rows wait for that.
@@ -17,7 +17,6 @@ use tidewater::{Capability, Epoch, Stream, Timestamp, Watch};
 
 use crate::code::{first_choice, neighbourhood, registrar};
 use crate::inputs::{Fact, Says};
-use crate::instalments::Instalments;
 use crate::names::{Registrar, Unsettled};
 use crate::newcomers::{Mention, Place};
 use crate::reserve::{SharedExposure, Unnamed};
@@ -25,8 +24,6 @@ use crate::text::Text;
 
 /// How many ids are fetched from memory together.
 const AT_A_TIME: usize = 64;
-/// All registrars fill an instalment at about the same time, so every later step has about as few.
-const INSTALMENTS: usize = 12;
 const AT_NO_TIME: Timestamp = Timestamp(i64::MIN);
 
 /// A row on its way to the registrar of `text`.
@@ -59,27 +56,12 @@ pub fn encode(
     let rows =
         facts.map(move |Fact { account, other, says }| first.traveller(account, other, says));
     let rows = rows.send_to(move |it| registrar(&router, &it.first_choice));
-    let closes = scope.epochs();
     let (first, mut operator) = (namer.clone(), scope.operator("first ids"));
-    let mut closes = operator.input(&closes, Watch::Nothing);
     let mut input = operator.input(&rows, Watch::Nothing);
     let ((mut onward, halves), (mut done, marks), (mut alarm, contests)) =
         (operator.output(), operator.output(), operator.output());
-    let (mut instalments, mut closed) = (Instalments::<INSTALMENTS>::default(), None);
-    let mut saved = None::<(Capability, Vec<_>)>;
     operator.build(move |_| {
-        closes.by_ref().for_each(|(capability, _)| closed = Some(capability.epoch()));
-        for (capability, mut rows) in input.by_ref() {
-            instalments.count(capability.epoch(), rows.len());
-            match &mut saved {
-                // Epochs run singly, so they are of the same one.
-                Some((_, earlier)) => earlier.append(&mut rows),
-                None => saved = Some((capability, rows)),
-            }
-        }
-        if let Some((capability, rows)) = saved
-            .take_if(|(at, rows)| rows.len() >= instalments.size() || closed >= Some(at.epoch()))
-        {
+        for (capability, rows) in input.by_ref() {
             let (halves, facts, is_contested) = first.name_first(capability.epoch(), rows);
             onward.send(&capability, halves);
             done.send(&capability, facts);

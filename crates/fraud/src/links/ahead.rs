@@ -35,9 +35,6 @@ pub struct Ahead {
     /// All of the epoch's sightings so far, and how many of them have been handled.
     pub sighted: Vec<Sighting>,
     handled: usize,
-    /// Until the close, fewer than an instalment wait for more. So many have been let through.
-    instalment: usize,
-    let_through: usize,
     /// Those that the guess took for lapsed, and the close does not.
     again: Vec<Sighting>,
     /// The guess, and then the close's own time. Without a guess, all waits for the close.
@@ -66,8 +63,8 @@ pub struct Tables<'a> {
 }
 
 impl Ahead {
-    pub fn begin(&mut self, guess: Timestamp, instalment: usize) {
-        (self.time, self.instalment) = (Some(guess), instalment);
+    pub fn begin(&mut self, guess: Timestamp) {
+        self.time = Some(guess);
     }
 
     /// Does a little, and returns how many pairs' worth that was, unless all that has come is done.
@@ -78,9 +75,6 @@ impl Ahead {
         graph: &mut Present,
         out: &mut Vec<Message>,
     ) -> Option<usize> {
-        if closed_at.is_some() || self.sighted.len() >= self.let_through + self.instalment {
-            self.let_through = self.sighted.len();
-        }
         // A renewal in the middle of a sweep could hide its pair from that sweep and from the next.
         if let Some(time) = self.time
             && let Some(some) = tables.pairs.records.next_of(&mut self.sweep, time, AT_A_TIME)
@@ -91,9 +85,9 @@ impl Ahead {
         } else if !self.again.is_empty() {
             let some = self.again.split_off(self.again.len().saturating_sub(AT_A_TIME));
             self.sight(graph.epoch(), some, tables, out);
-        } else if self.handled < self.let_through {
+        } else if self.handled < self.sighted.len() {
             let time = self.time?;
-            let some = self.sighted[self.handled..self.let_through].iter().take(AT_A_TIME);
+            let some = self.sighted[self.handled..].iter().take(AT_A_TIME);
             self.handled += some.len();
             let some = some.copied().filter(|it| it.1 > time).collect();
             self.sight(graph.epoch(), some, tables, out);

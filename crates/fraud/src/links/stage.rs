@@ -17,15 +17,12 @@ use super::sums::Sums;
 use super::upcoming::{Upcoming, Waited};
 use crate::dated::Dated;
 use crate::dormant_ends::DormantEnds;
-use crate::instalments::Instalments;
 use crate::keyed::Keys;
 use crate::pair::{HELD_WHILE_CUT, Pair, Record};
 use crate::reserve::{Findings, Lapsing, Note, SharedExposure, Survey, Surveyor};
 
 /// How many pairs are handled with the locks taken once, and their records fetched together.
 const AT_A_TIME: usize = 64;
-/// Sightings of text ids come in fewer, each of which is spread over many packets.
-const INSTALMENTS: usize = 32;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Step {
@@ -40,7 +37,6 @@ pub struct Links {
     has_skipped: Box<dyn Fn(Epoch) -> bool + Send>,
     sums: Sums,
     forecast: Forecast,
-    instalments: Instalments<INSTALMENTS>,
     /// The epoch that has begun.
     epoch: Option<Epoch>,
     upcoming: BTreeMap<Epoch, Upcoming>,
@@ -82,7 +78,6 @@ impl Links {
             has_skipped: Box::new(move |epoch| skipped_time(epoch).is_some()),
             sums,
             forecast: Forecast::new(scope.hasher()),
-            instalments: Instalments::default(),
             epoch: None,
             upcoming: BTreeMap::new(),
             discounted: Vec::new(),
@@ -165,7 +160,6 @@ impl Stage for Links {
     fn begin_epoch(&mut self, epoch: Epoch) -> bool {
         (self.causes, self.rechecks, self.sweep) = Default::default();
         (self.epoch, self.discounted) = (Some(epoch), Vec::new());
-        self.instalments.count(epoch, 0);
         self.upcoming.retain(|&it, _| it >= epoch);
         let runs =
             self.muting.begin_epoch() | self.pairs.begin_epoch() | self.keys.begin_epoch(epoch);
@@ -173,7 +167,7 @@ impl Stage for Links {
         let upcoming = self.upcoming.entry(epoch).or_default();
         if let Some([last, guess, next]) = self.forecast.begin_epoch(epoch) {
             self.pairs.records.prepare((last, next));
-            upcoming.ahead.begin(guess, self.instalments.size());
+            upcoming.ahead.begin(guess);
         }
         upcoming.needs_all_steps |= self.pairs.has_dormant() || !self.keys.is_empty();
         self.sums.begin_epoch(epoch);
@@ -268,7 +262,6 @@ impl Stage for Links {
         self.causes.extend(unlinks.into_iter().map(|pair| (pair, Cause::Unlinked)));
         keyed.into_iter().for_each(|fact| self.keys.take(epoch, fact));
         self.forecast.note_close(epoch, now);
-        self.instalments.count(epoch, ahead.sighted.len());
         self.counting = self.muting.apply(epoch, marks, limits);
         self.has_run = Some(true);
         self.pairs.records.tells_of_passing = self.counting == Counting::Changes;
