@@ -11,7 +11,7 @@ use fastrand::Rng;
 use super::end::End;
 use crate::compact::Spread;
 use crate::directory::Directory;
-use crate::ids::{Address, BlockId, key};
+use crate::ids::{Address, BlockId};
 
 /// An account is hot once it has been sampled so often.
 const SAMPLES: u32 = 16;
@@ -58,15 +58,19 @@ impl HotAccounts {
         most: u32,
         random: &mut Rng,
     ) -> Vec<Spread> {
+        // Compaction may have moved a vertex since its ends were held back.
+        let place = |at: Address| Some(((at.account, directory.block_of(at)?), at.key));
         let mut boundaries = BTreeMap::<_, Vec<u64>>::new();
-        for (at, block) in sampled.iter().filter_map(|&at| Some((at, directory.block_of(at)?))) {
-            boundaries.entry((at.account, block)).or_default().push(at.key);
+        for (place, key) in sampled.iter().copied().filter_map(place) {
+            boundaries.entry(place).or_default().push(key);
         }
         boundaries.retain(|_, keys| keys.len() >= PIECES.min(most as usize));
-        for (&place, ends) in &self.held_back {
+        for ends in self.held_back.values() {
             let cuts = (PIECES * ends.len() / most as usize).min(ends.len());
-            let any_key = |_| key(ends[random.usize(..ends.len())].far);
-            boundaries.entry(place).or_default().extend((0..cuts).map(any_key));
+            let any_end = |_| ends[random.usize(..ends.len())].address();
+            for (place, key) in (0..cuts).map(any_end).filter_map(place) {
+                boundaries.entry(place).or_default().push(key);
+            }
         }
         let spread = |((account, block), boundaries)| Spread {
             account,
@@ -74,7 +78,7 @@ impl HotAccounts {
             ranges: directory.ranges_in(account, block),
             boundaries,
         };
-        boundaries.into_iter().filter(|(_, keys)| !keys.is_empty()).map(spread).collect()
+        boundaries.into_iter().map(spread).collect()
     }
 
     /// Gives up at most `count` of the ends.

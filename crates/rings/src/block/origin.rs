@@ -6,6 +6,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::summary::Members;
+use crate::change::mix;
 use crate::look_up::Ring;
 
 /// It is the same for all of a segment's accounts.
@@ -25,12 +26,9 @@ pub struct Membership {
     pub is_anchor: bool,
 }
 
-/// What two segments must have in common to be merged.
-#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
-pub enum Provenance {
-    New,
-    Ring(u64),
-}
+/// A hash of an origin. Two segments that differ in it cannot be merged, so neither is sent to the other.
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Provenance(u8);
 
 /// The ring that a segment has been found to be in.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
@@ -64,8 +62,16 @@ impl Origin {
     pub fn provenance(self) -> Option<Provenance> {
         match self {
             Self::WholeRing => None,
-            Self::New => Some(Provenance::New),
-            Self::PartOf(membership) => Some(Provenance::Ring(membership.ring.id)),
+            Self::New => Some(Provenance(0)),
+            Self::PartOf(membership) => Some(Provenance(mix(membership.ring.id) as u8 | 1)),
+        }
+    }
+
+    /// Whether segments with these origins may become one.
+    pub fn is_shared_with(self, other: Self) -> bool {
+        match (self, other) {
+            (Self::PartOf(own), Self::PartOf(other)) => own.ring.id == other.ring.id,
+            _ => (self, other) == (Self::New, Self::New),
         }
     }
 
