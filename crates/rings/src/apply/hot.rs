@@ -17,7 +17,7 @@ use crate::ids::{Address, BlockId};
 const SAMPLES: u32 = 16;
 
 /// The ends that are held back are spread in pieces so many times smaller than makes an account hot.
-pub const PIECES: usize = 8;
+pub const PIECES: usize = 32;
 
 #[derive(Default)]
 pub struct HotAccounts {
@@ -64,7 +64,6 @@ impl HotAccounts {
         for (place, key) in sampled.iter().copied().filter_map(place) {
             boundaries.entry(place).or_default().push(key);
         }
-        boundaries.retain(|_, keys| keys.len() >= PIECES.min(most as usize));
         for ends in self.held_back.values() {
             let cuts = (PIECES * ends.len() / most as usize).min(ends.len());
             let any_end = |_| ends[random.usize(..ends.len())].address();
