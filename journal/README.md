@@ -152,6 +152,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [labels](labels.md) | Send one worker six bytes for each probed edge, so that an ordinary epoch is solved in four hops. |
 | [large-pieces](large-pieces.md) | Let the larger piece stay put, drop a remembered branch in one hop, and talk to a solver in lists. |
 | [loading-by-sorting](loading-by-sorting.md) | Collect a load's ends at their owners, cut it into segments by sending addresses, and move each vertex once. |
+| [no-added-rounds](no-added-rounds.md) | The labeller finds the components that samples have left open, and deputies route a flood without spreading it. |
 | [outliers](outliers.md) | Let labels show which segments would have to search, and have those probe all their links at once. |
 | [probing-ahead](probing-ahead.md) | Send probes while changes are applied, drop the compaction at the cut-off, and keep the coordinator's input small. |
 | [ranks](ranks.md) | Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan. |
@@ -162,6 +163,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |
 | [segments](segments.md) | Solve a small graph of connected groups, so that an epoch's cost follows its changes. It replaced the ranked trees, though ordinary days are slower. |
 | [stages-around-the-rings](stages-around-the-rings.md) | Changes go straight to the rings, and an optional stage corrects the sums of the pairs that are sighted or may not connect. |
+| [working-ahead](working-ahead.md) | The stages guess what only the close can tell, and put it right afterwards. |
 
 ## Clients and operators
 

@@ -32,6 +32,11 @@ impl<K: Record + Hash + Ord, V: Record> Lapses<K, V> {
         }
     }
 
+    /// Call it if what was last [due](Self::due) is left as it is.
+    pub fn forget(&mut self) {
+        (self.soonest, self.horizon) = Default::default();
+    }
+
     /// The keys whose sightings have lapsed by `now`, unless they are too many to list.
     pub fn due(&mut self, now: Timestamp, records: &Keyed<K, V>) -> Option<Vec<K>> {
         let kept = FEWEST_KEPT.max(records.len() / KEPT_ONE_IN);
