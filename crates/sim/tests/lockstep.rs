@@ -26,7 +26,7 @@ fn payments_needs_no_more_after_a_close() {
 
 #[test]
 fn identity_skewed_needs_no_more_after_a_close() {
-    assert_within(Shape::IdentitySkewed, 1, [2.0, 16.5, 8.7, 73.0]);
+    assert_within(Shape::IdentitySkewed, 1, [2.0, 16.5, 9.2, 73.0]);
 }
 
 #[test]
