@@ -73,10 +73,10 @@ Counts are from single runs at scale 0.01, on seeds 2 and 3. Times on that machi
 | The same: bytes a change in increments | 289, 296 | 255, 257 |
 | The same: µs a change to save them | 0.43, 0.49 | 0.21, 0.29 |
 
-Seven tenths of the weight that merges goes into segments of over 4,096. Those pieces stay in that block when their links
-go. So a few blocks keep growing and the others drain, and both kinds were repacked. That is dear beyond its own CPU,
-since a repacked block is saved whole, with an image for undoing too. Shed rings go in small bundles, which refill the
-drained blocks.
+Seven tenths of the weight that merges goes into segments of over 4,096. Those pieces stay in that block when their
+links go. So a few blocks keep growing and the others drain, and both kinds were repacked. That is dear beyond its own
+CPU, since a repacked block is saved whole, with an image for undoing too. Shed rings go in small bundles, which refill
+the drained blocks.
 
 Three smaller changes were within the noise, alone and together. Settling fetches ahead, a merge that makes a ring whole
 leaves nothing to solve, and a journal keeps no table of slots until it is long for its block.
@@ -91,12 +91,11 @@ unchanged.
 - **The guard's seed 3 began to spread a hub in most epochs,** though only random draws had changed. At its scale a
   deputy may pass about 30 ends of a slice, so one of 64 slices exceeded that by chance. A slice may now have three
   standard deviations more. At full size that adds at most 7%.
-- **Two tests depended on the random draws.** The guard's `identity-skewed` went from 8.0 MB to 8.8 at the busiest
-  ranks, and its bound from 8.7 to 9.2. Two other seeds went from 8.1 and 8.4 to 8.1 and 8.5. A test that took ten hops
-  for a search failed for 10 of 60 seeds before, and 12 after. It is gone, since another watches for the search itself.
-- **A new account inside its neighbour's segment was not built.** All of a segment's accounts must have one origin, which
-  the digest, the feed and the stages rely on. In its neighbour's block but a segment of its own, it would still be
-  probed and solved, and its first end would take two more hops.
+- **A test that took ten hops for a search depended on the random draws.** It failed for 10 of 60 seeds before, and 12
+  after. It is gone, since another watches for the search itself.
+- **A new account inside its neighbour's segment was not built.** All of a segment's accounts must have one origin,
+  which the digest, the feed and the stages rely on. In its neighbour's block but a segment of its own, it would still
+  be probed and solved, and its first end would take two more hops.
 - **One log for undo and redo was not built.** Writing both takes about 0.6 µs.
 - **A busy hub's owner gets all the requests to merge with it,** and its homes get the segments. In a late epoch the
   busiest rank received five times the mean in the first of those hops, and twice in the other.
