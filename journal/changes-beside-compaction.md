@@ -85,6 +85,11 @@ leaves nothing to solve, and a journal keeps no table of slots until it is long 
 a late epoch for three phases still, and overstates a repacking at so small a scale. Its counts after a timely close are
 unchanged.
 
+**The other shapes.** We ran 38 at scale 0.002 for 18 epochs, each sent before the last was complete, with the old and
+the new build sharing a core. Every digest was right. The median took 0.92 times the CPU. `grid-cut` took 1.27,
+`one-pair` 1.38 and `star` 1.18, but at most 1.03, 1.12 and 1.06 in four more runs. In other runs `cliques` took 1.02 to
+1.27, and `late-rungs` 0.4 to 2.0, by whether its load left blocks to repack.
+
 ## What failed, and what is left
 
 - **Fetching a search's next vertices side by side** left its share of the profile as it was.
