@@ -30,6 +30,11 @@ round, and shifted the timing of every story. Two then failed: one by
 `a_resize_at_a_bare_majority_leaves_room_for_the_checkpoint_that_input_waits_for`, where input was refused for over 30
 s. We did not find why, so that story may pass by luck. Only clients now hear early.
 
+We also forgot that a client reads more than look-ups after an announcement. For a moment, an epoch that had just passed
+its retention could still be read, and an HTTP test caught that. Retention, readiness and the status now count early
+announcements. Writes and backups go through the log, and so come after the entry. Batch ids, the archive's figures and
+the warnings on clocks still follow the state, and are a round late.
+
 ## The argument
 
 Raft keeps a committed entry through crashes, power cuts, partitions and elections. So only machines that go back in

@@ -99,15 +99,32 @@ impl Context {
         self.config.ledger.node
     }
 
-    /// The oldest epochs that clients may read.
+    /// The first epoch of which clients have not been told. The state may have yet to announce the last few.
+    pub fn untold(&self) -> Epoch {
+        let early = self.ledger.early_announcements().last();
+        early.map_or(self.state().unannounced(), |it| it.epoch.next())
+    }
+
+    /// The oldest epochs that workers must keep.
     pub fn horizons(&self) -> Horizons {
+        self.horizons_at(self.state().unannounced(), self.state().kept_from())
+    }
+
+    /// The oldest that clients may read. Those age by every announcement that clients have been told of.
+    pub fn horizons_for_clients(&self) -> Horizons {
+        let Some(early) = self.ledger.early_announcements().last() else { return self.horizons() };
+        self.horizons_at(early.epoch.next(), self.state().kept_once_announced(early.epoch))
+    }
+
+    fn horizons_at(&self, unannounced: Epoch, kept_from: Option<Epoch>) -> Horizons {
         let (state, workers) = (self.state(), u64::from(self.config.workers));
         let nodes = (self.voters() / self.config.replicas).clamp(1, self.config.workers);
         let tenth = (self.config.memory_budget / 10).saturating_mul(nodes.into());
         let bytes = self.config.keep_bytes.unwrap_or(USUAL_KEEP_BYTES.min(tenth));
-        let mut horizons = Horizons::new(|it| state.announcements().horizon(it.promised_epochs()));
-        horizons.wanted =
-            state.kept_from().map(|oldest| (oldest, self.history.of(bytes) / workers));
+        let mut horizons = Horizons::new(|it| {
+            state.announcements().horizon_before(unannounced, it.promised_epochs())
+        });
+        horizons.wanted = kept_from.map(|oldest| (oldest, self.history.of(bytes) / workers));
         let spans = self.holds.span(self.now).into_iter().chain(state.held());
         let held = spans.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
         horizons.held = held.map(|it| (it, bytes.saturating_add(tenth) / workers));

@@ -128,7 +128,7 @@ impl Status {
             (cx.state(), NodeStatus::all(cx), BuildStatus::of(cx.state().builds()));
         let latest =
             cx.ledger.early_announcements().last().copied().or(state.announcements().latest());
-        let unannounced = latest.map_or(Epoch(0), |it| it.epoch.next());
+        let unannounced = cx.untold();
         let rollout = RolloutStatus::of(cx);
         let holding_back = (unannounced < state.open_epoch()).then(|| {
             let waiting = |epoch, reason| Blocker { epoch, reason, nodes: Vec::new() };

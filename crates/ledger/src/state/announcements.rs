@@ -98,7 +98,7 @@ impl Announcements {
 
     /// The oldest epoch that was the latest, or was announced, while the first of the last `epochs`
     /// before `end` was open.
-    fn horizon_before(&self, end: Epoch, epochs: u64) -> Epoch {
+    pub fn horizon_before(&self, end: Epoch, epochs: u64) -> Epoch {
         let first = Epoch(end.0.saturating_sub(epochs));
         let before = self.announced.partition_point(|it| it.open_epoch < first);
         let through = self.announced.partition_point(|it| it.open_epoch <= first);

@@ -411,6 +411,11 @@ impl State {
         self.times.kept_from()
     }
 
+    /// What that will be once `latest`, which has closed, is announced.
+    pub fn kept_once_announced(&self, latest: Epoch) -> Option<Epoch> {
+        self.times.kept_once_announced(latest)
+    }
+
     /// The [`Config::keep`](crate::Config::keep) of the latest leader. Logs of format 15 have none.
     pub fn keep(&self) -> Option<std::time::Duration> {
         self.times.keep()

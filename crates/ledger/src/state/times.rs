@@ -151,14 +151,19 @@ impl Times {
 
     /// Lets go of the epochs that closed too long before the `latest` announced.
     pub fn age(&mut self, latest: Epoch) {
-        let Some(now) = self.of(latest) else { return };
+        self.kept_from = self.kept_once_announced(latest);
+    }
+
+    /// What `kept_from` will be once `latest` is announced.
+    pub fn kept_once_announced(&self, latest: Epoch) -> Option<Epoch> {
+        let Some(now) = self.of(latest) else { return self.kept_from };
         let keep = Duration::from_secs(self.keep_seconds.into());
         let first =
             self.kept_from.unwrap_or_default().max(Epoch(latest.0.saturating_sub(MOST_KEPT)));
         // One that closed ahead of a time that has been set back would otherwise be kept until that comes.
         let is_kept = |at: Timestamp| at + keep > now && at <= now + keep;
         let kept = self.closed.range(first.min(latest)..latest).find(|&(_, &at)| is_kept(at));
-        self.kept_from = Some(kept.map_or(latest, |(&epoch, _)| epoch));
+        Some(kept.map_or(latest, |(&epoch, _)| epoch))
     }
 
     pub fn forget_before(&mut self, oldest: Epoch) {
