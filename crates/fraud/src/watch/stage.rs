@@ -1,21 +1,22 @@
 //! The order of the rounds, and who handles each message.
 
-use tidewater::{Epoch, Retention, Scope, SecretHasher, SegmentSet, Stream};
+use tidewater::{Epoch, Retention, Scope, SecretHasher, SegmentSet};
 use tidewater_rings::{Present, Reading, Stage};
 
 use super::holder::{Holder, of_unchanged_ring};
 use super::keeper::Keeper;
-use super::kinds::Kinds;
+use super::kinds;
 use super::message::{Check, Flag, Message};
+use super::ring_sums::{RingSums, Term};
 use super::unused::Unused;
 use crate::alerts::{FLAG_NEWS_SINCE_FORMAT, Store};
 use crate::dated::Dated;
 use crate::dormant_ends::DormantEnds;
 use crate::flagged_rings;
-use crate::inputs::{Fact, Says};
+use crate::inputs::{Fact, Says, remove_each, take_withdrawn};
 use crate::names::Registrar;
 use crate::reserve::SharedExposure;
-use crate::tables::{FLAGGED, FLAGGED_RINGS};
+use crate::tables::{FLAGGED, FLAGGED_RINGS, KINDS, KindCounts};
 
 pub struct Watch {
     hasher: SecretHasher,
@@ -24,7 +25,7 @@ pub struct Watch {
     store: Store,
     tells_news_in: Box<dyn Fn(Epoch) -> bool + Send>,
     exposure: SharedExposure,
-    kinds: Option<Kinds>,
+    kinds: Option<RingSums<KindCounts>>,
     unused: Option<Unused>,
     holder: Holder,
     keeper: Keeper,
@@ -50,29 +51,21 @@ impl Watch {
         flagged_rings::register(scope, flagged_rings.clone());
         Self {
             hasher: scope.hasher(),
-            unused: names
-                .map(|(it, ignored, dormant)| Unused::new(it, [flagged.clone(), ignored], dormant)),
+            unused: names.map(|(it, ignored, dormant)| {
+                Unused::new(scope, it, [flagged.clone(), ignored], dormant)
+            }),
             flagged,
             flagged_rings,
             store,
             tells_news_in: Box::new(scope.has_format(FLAG_NEWS_SINCE_FORMAT)),
             exposure,
-            kinds: (kinds > 0).then(|| Kinds::new(scope, retention, kinds)),
+            kinds: (kinds > 0).then(|| RingSums::new(KINDS.open(scope, retention), kinds)),
             holder: Holder::new(scope.hasher()),
             keeper: Keeper::default(),
             round: 0,
             changed: Vec::new(),
             untold: 0..0,
         }
-    }
-
-    /// Sends each flag to its account's owner.
-    pub fn rows(facts: &Stream<Fact<u64>>) -> Stream<(u64, bool)> {
-        let flags = facts.flat_map(|fact| match fact.says {
-            Says::Flag(value) => Some((fact.account, value)),
-            _ => None,
-        });
-        flags.exchange(|flag| flag.0)
     }
 
     fn tell_holder(&self, flag: Flag, graph: &Present, out: &mut Vec<Message>) {
@@ -86,8 +79,12 @@ impl Watch {
     }
 }
 
+fn send_kinds(terms: Vec<(u64, Term)>, out: &mut Vec<Message>) {
+    out.extend(terms.into_iter().map(|(ring, term)| Message::Kinds(ring, term)));
+}
+
 impl Stage for Watch {
-    type Row = (u64, bool);
+    type Row = Fact<u64>;
     type Message = Message;
     type Note = tidewater::WorkerId;
 
@@ -98,20 +95,28 @@ impl Stage for Watch {
         self.flagged_rings.expire();
         let released = || self.unused.as_ref().map_or(0, |it| it.released_bytes(epoch));
         let given_way = self.store.expire(released);
-        self.kinds.iter().for_each(Kinds::expire);
+        self.kinds.iter().for_each(|it| it.table.expire());
         self.unused.iter_mut().for_each(|it| it.begin_epoch(epoch, given_way));
         self.unused.is_some() || !self.flagged.now().is_empty()
     }
 
-    fn start(&mut self, rows: Vec<(u64, bool)>, graph: &mut Present, out: &mut Vec<Message>) {
+    fn start(&mut self, mut rows: Vec<Fact<u64>>, graph: &mut Present, out: &mut Vec<Message>) {
         self.exposure.lock().may_have_flags = true;
         self.holder.tells_news = (self.tells_news_in)(graph.epoch());
-        self.changed = self.flagged.write(graph.epoch()).mark(rows);
+        let void = take_withdrawn(&mut rows);
+        remove_each(&mut rows, void);
+        let marks = rows.iter().map(|it| (it.account, it.says == Says::Flag(true)));
+        self.changed = self.flagged.write(graph.epoch()).mark(marks.collect());
         for &(account, _) in self.changed.iter().filter(|it| !it.1) {
             self.tell_holder(Flag { account, was: true, is: false }, graph, out);
         }
-        let mut segments = graph.take_settled();
-        self.kinds.iter().for_each(|kinds| kinds.start(&mut segments, graph, out));
+        let segments = graph.take_settled();
+        if let Some(sums) = &self.kinds {
+            send_kinds(
+                sums.start(&segments, |part, counts| kinds::count(part, graph, counts)),
+                out,
+            );
+        }
         self.holder.start(segments, graph, out);
         self.unused.iter_mut().for_each(|it| it.start(graph));
         (self.round, self.untold) = (0, 0..SegmentSet::COUNT);
@@ -122,11 +127,15 @@ impl Stage for Watch {
         if round == 1 {
             self.keeper.ask_holders(out);
             self.holder.send_whole_rings(graph, out);
-            self.kinds.iter_mut().for_each(|kinds| kinds.pass_on(graph.epoch(), out));
+            self.kinds.iter_mut().for_each(|kinds| send_kinds(kinds.pass_on(), out));
         } else {
             self.kinds.iter_mut().for_each(|kinds| kinds.finish(graph.epoch()));
-            let kinds_of =
-                |ring| self.kinds.as_ref().and_then(|it| it.of(ring)).unwrap_or_default();
+            let kinds_of = |ring| {
+                self.kinds
+                    .as_ref()
+                    .and_then(|it| it.table.now().get(&ring).cloned())
+                    .unwrap_or_default()
+            };
             let keeper = std::mem::take(&mut self.keeper);
             keeper.finish(graph.epoch(), &self.flagged_rings, kinds_of, &self.store);
         }
@@ -150,16 +159,17 @@ impl Stage for Watch {
         graph: &mut Present,
         out: &mut Vec<Message>,
     ) -> Option<usize> {
+        self.unused.iter_mut().for_each(|it| it.release(graph.epoch()));
         self.holder.send_next(graph, out).map(|()| 1)
     }
 
     fn reads(message: &Message) -> Option<Reading> {
         match *message {
             Message::Flag(block, Flag { account, .. })
-            | Message::Unused(account, Check::Changed(block) | Check::Ends(block, _)) => {
+            | Message::Unused(account, Check::Ends(block, _)) => {
                 Some(Reading::Segment(block, account))
             }
-            Message::Unused(account, Check::Marks) => Some(Reading::Blocks(account)),
+            Message::Unused(account, Check::Marks(_)) => Some(Reading::Blocks(account)),
             _ => None,
         }
     }
@@ -169,11 +179,11 @@ impl Stage for Watch {
             Message::Flag(block, flag) => self.holder.flag(block, flag, graph, out),
             Message::ToHolder(_, ring, message) => self.holder.handle(ring, message, graph, out),
             Message::ToKeeper(ring, it) => self.keeper.handle((ring, it), &self.flagged_rings, out),
-            Message::Kinds(ring, news) => {
-                self.kinds.as_mut().expect("all workers count kinds, or none").handle(ring, news);
+            Message::Kinds(ring, term) => {
+                self.kinds.as_mut().expect("all workers count kinds, or none").hear(ring, term);
             }
             Message::Unused(account, check) => {
-                let unused = self.unused.as_ref().expect("all workers have text ids, or none");
+                let unused = self.unused.as_mut().expect("all workers have text ids, or none");
                 unused.handle(account, check, graph, out);
             }
         }
@@ -181,7 +191,7 @@ impl Stage for Watch {
 
     fn needs_next_round(&self) -> bool {
         self.keeper.has_work()
-            || self.kinds.as_ref().is_some_and(Kinds::has_work)
+            || self.kinds.as_ref().is_some_and(RingSums::has_work)
             || (self.round == 0 && self.holder.may_have_alerts())
     }
 }
