@@ -25,6 +25,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [collections](collections.md) | Sum every epoch's changes in place, in keyed state, and let only aggregates wait for a frontier. |
+| [cost-of-workers-and-bytes](cost-of-workers-and-bytes.md) | Gather small deliveries until the close, let frames share a header, and pack edges, labels, ids and probes. |
 | [early-cut-off](early-cut-off.md) | End the early part of an epoch's input before the close, so that most of its solving is done by then. |
 | [engine-modules](engine-modules.md) | Fail on any import cycle between modules, and keep digests and epoch 0 out of the engine's core. |
 | [exchange-flow-control](exchange-flow-control.md) | Pace records by a window, pause long work while queues are full, and never refuse what has arrived. |
@@ -147,6 +148,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [fewer-hops](fewer-hops.md) | Judge a set as soon as its boundary is zero, and send short cuts round the distributed union-find. An ordinary epoch takes 4 to 7 hops and one wait, where it took up to 21 and two, but real machines show no gain yet. |
 | [first-version](first-version.md) | Start with the smallest id as the label. Renaming the giant ring took seconds. |
 | [freeing-text-ids](freeing-text-ids.md) | A code is released by the input alone, and its text is dropped later, when no read can name it. |
+| [fresh-rings](fresh-rings.md) | A design from a blank page does an ordinary change with a sixth of the CPU and a quarter of the bytes. It has cliffs, so it stays an experiment. |
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
 | [keyed-rows](keyed-rows.md) | A key's greatest version wins, so repeats are harmless, for about 240 bytes more a link. |
 | [labels](labels.md) | Send one worker six bytes for each probed edge, so that an ordinary epoch is solved in four hops. |

@@ -1,7 +1,7 @@
 //! Deciding what to send now, and when to look again.
 //!
-//! A rank has four [duties](Duty), and for each one function says when it is next due. A flush does
-//! those that are due, and then asks all four again, to learn when to come back. Nothing rests on
+//! A rank has five [duties](Duty), and for each one function says when it is next due. A flush does
+//! those that are due, and then asks all five again, to learn when to come back. Nothing rests on
 //! their order: if one makes another due that has had its turn, the flush asks to be repeated at once.
 
 use std::sync::Arc;
@@ -45,9 +45,11 @@ pub struct Traffic {
     pub data_bytes: u64,
 }
 
-/// Something that a rank sends at a time of its own choosing.
+/// Something that a rank does at a time of its own choosing.
 #[derive(Clone, Copy)]
 enum Duty {
+    /// Wake the workers whose mail has been gathered.
+    Mail,
     /// Send the frames that are queued for other ranks.
     Frames,
     /// Report the sum up the tree.
@@ -59,7 +61,7 @@ enum Duty {
 }
 
 /// In the order in which one tends to lead to the next, which saves a flush.
-const DUTIES: [Duty; 4] = [Duty::Frames, Duty::Report, Duty::Advance, Duty::Tick];
+const DUTIES: [Duty; 5] = [Duty::Frames, Duty::Report, Duty::Advance, Duty::Tick, Duty::Mail];
 
 /// The state that an engine's steps and its flushes share.
 pub(super) struct Core {
@@ -71,6 +73,7 @@ pub(super) struct Core {
 
 #[derive(Default)]
 struct Timers {
+    mail_released_at: Duration,
     frames_sent_at: Duration,
     /// How long to wait after that before sending more.
     rest: Duration,
@@ -117,6 +120,15 @@ impl Flusher {
     /// When `duty` is next due, if at all. It mutes the reasons that could not make that sooner.
     fn due(&mut self, duty: Duty, core: &Core, now: Duration) -> Option<Duration> {
         match duty {
+            Duty::Mail => {
+                if !core.schedule.lock().has_gathered() {
+                    return None;
+                }
+                core.signals.mute(Reason::Mail);
+                let (workers, is_starting) =
+                    (core.exchange.local_workers().len(), core.progress.lock().is_awaited());
+                Some(self.timers.mail_released_at + self.pacing.gathering(workers, is_starting))
+            }
             Duty::Frames => self.frames_due(core, now),
             Duty::Report => self.report_due(core, now),
             Duty::Advance => {
@@ -131,7 +143,13 @@ impl Flusher {
             return None;
         }
         core.signals.mute(Reason::Frames);
-        let rested_at = self.rested_at(&core.progress.lock());
+        let progress = core.progress.lock();
+        let mut rested_at = self.rested_at(&progress);
+        if !progress.is_urgent() && !core.exchange.frames_fill_packets() {
+            rested_at = rested_at
+                .max(self.timers.frames_sent_at + self.pacing.gathering(0, progress.is_awaited()));
+        }
+        drop(progress);
         if now < rested_at || !self.cost.is_high() || core.schedule.lock().is_idle() {
             return Some(rested_at);
         }
@@ -168,7 +186,7 @@ impl Flusher {
         let held_since = *self.timers.sum_held_since.get_or_insert(now);
         let latest = held_since + self.pacing.longest_hold * self.costliness();
         // No frontier can pass frames that have yet to leave, or have only just left.
-        let held_until = match schedule.is_idle() {
+        let held_until = match schedule.is_idle() && !schedule.has_gathered() {
             true if self.is_root => now,
             true if !core.exchange.has_frames() => self.rested_at(&progress).min(latest),
             _ => latest,
@@ -192,6 +210,11 @@ impl Flusher {
         let report_gap = self.pacing.report_gap * self.costliness();
         let (pacing, timers) = (&self.pacing, &mut self.timers);
         match duty {
+            Duty::Mail => {
+                timers.mail_released_at = now;
+                let woken = core.schedule.lock().release();
+                core.signals.work(woken);
+            }
             Duty::Frames => {
                 let packets = core
                     .exchange
