@@ -77,6 +77,8 @@ pub async fn run(
     });
     let closing = async {
         while let Some(epoch) = closable.recv().await {
+            // Only the open epoch takes votes, and another part may have yet to vote for the last.
+            announced.clone().wait_for(|&last| part.count() == 1 || epoch <= last + 1).await?;
             tells.send(close(&clients[0], epoch, part).await?).ok();
         }
         Ok(())
