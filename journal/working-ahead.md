@@ -55,7 +55,7 @@ the register never has to take an entry back.
 
 ## Less work in the stages
 
-- The operators in front of the rings were folded into two, from about twenty.
+- The maps, filters and joins of streams in front of the rings, about twenty, were folded into two operators.
 - Ids of up to 56 bytes are decoded with no allocation.
 - A new id is not checked for being unused if a sighting in force names it. An account whose ends have changed is
   checked on its block's home with no message, and that block is not asked again.
@@ -63,3 +63,57 @@ the register never has to take an entry back.
   its name and its accounts sends none. Flags do not use these sums: an alert lists its flagged members, and so counts
   them anyway.
 - A holder that has all of an old ring tells its keeper only if it finds a flag in it.
+- Pairs, counts of links and kinds are [packed](../crates/fraud/src/packing.rs) in checkpoints: about 21, 9 and 13 bytes
+  in place of 32, 16 and 28, before compression.
+- The pass over all records that finds the next lapses is made as an epoch opens, and seldom after its close.
+
+## Measured
+
+`scripts/scorecard.py --shapes team --no-counts --epochs 24 --team-scale 0.005` loads 6M sightings, and then sends about
+50,000 rows a second. One node and five nodes, each with four workers, ran side by side on 32 cores that ran nothing
+else. Old and new builds took turns. Each cell is the median of three runs, with their range.
+
+| | Before, at a7304482 | Work ahead, and less work |
+|---|--:|--:|
+| One node: latency at p50, ms | 199 (196 to 202) | **121** (121 to 123) |
+| One node: worst epoch, ms | 236 (227 to 274) | **140** (137 to 146) |
+| One node: CPU for a row, µs | 29.3 (28.8 to 30.4) | 28.6 (27.7 to 30.4) |
+| One node: CPU for a loaded row, µs | 10.3 (9.4 to 10.6) | **8.2** (7.3 to 8.9) |
+| One node: peak memory for a link, bytes | 727 (716 to 748) | **591** (591 to 601) |
+| Five nodes: latency at p50, ms | 154 (152 to 164) | **113** (109 to 115) |
+| Five nodes: CPU for a row, µs | 67.8 (66.7 to 73.5) | 76.7 (74.6 to 77.9), **which is worse** |
+| Five nodes: the job's bytes sent for a row | 466 (461 to 476) | **395** (394 to 395) |
+
+The changes were timed together, and not one by one. Packing came later, beside leaner blocks, and the two took the
+checkpoints' bytes for a row from about 2,350 to 2,140.
+
+**The aims of 6 µs for a change and 3 µs for a loaded row are missed.** The guess was that fewer look-ups and messages
+would save a sixth of the CPU. Profiles of one node with 2.4M links, on a busy host, show where it goes:
+
+| µs for a row | Before | After | A loaded row, after |
+|---|--:|--:|--:|
+| Naming | 2.1 | 1.4 | 0.9 |
+| Pairs, lapses and the limit | 2.5 | 2.2 | 1.0 |
+| Flags, alerts and kinds | 2.9 | 2.1 | 0.5 |
+| Entering and releasing ids | 1.0 | 0.7 | 0.4 |
+| Exchanges | 2.8 | 2.1 | 1.0 |
+| The rings, and the scheduler | 12.5 | 12.4 | 3.5 |
+| Threads that run no worker: ledger, HTTP, reads, saving | 24.4 | 20.2 | 2.0 |
+
+The last row has nothing that was changed, so it shows the noise. The stages are a fifth of a row's cost, and they could
+not reach the aims if they were free. On four nodes, three quarters of the CPU was outside the workers, most of it in the
+ledger's threads and the transport. That is the next bottleneck, and after it the rings' cost for a lone account that
+joins or leaves.
+
+**Why five nodes take more CPU is not settled.** Work that was done once, in large batches, is now done all through the
+epoch, and an idle thread spins for as long as steps keep beginning. To test that, rows were
+[saved up](../experiments/sightings-in-instalments.patch) for 12 instalments at the registrars and 32 at the keepers. Five
+nodes then took 77.4 µs (76.5 to 83.1) against 82.0 (73.6 to 83.9), and one node's p50 was 134 ms against 125. Neither is
+beyond the noise, so it was left out.
+
+## What is left
+
+- Degrees and flags are still tables of their own. Every flagged account is looked up in every epoch. By arithmetic that
+  is 2 ms on each core at the team's target, but five look-ups for each row.
+- An account that crosses its limit is still muted after the close, and its links are applied in one more round.
+- The sums by ring have no values that belong to accounts and change by themselves, which views will need.
