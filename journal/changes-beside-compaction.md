@@ -85,6 +85,17 @@ leaves nothing to solve, and a journal keeps no table of slots until it is long 
 a late epoch for three phases still, and overstates a repacking at so small a scale. Its counts after a timely close are
 unchanged.
 
+**All together, on four fresh seeds.** The job ran alone for 75 timely epochs at scale 0.01, of which the last 50 count.
+It kept undo logs, and saved an increment every four epochs. The old and the new build shared a core, in one run each.
+Every digest was right. Costs are for a change.
+
+| Seed | Job, µs | Saving, µs | Compaction, bytes | Increments, bytes | Peak, MB |
+|---|--:|--:|--:|--:|--:|
+| 76228 | 12.4 → 11.7 | 0.28 → 0.15 | 83 → 61 | 189 → 155 | 788 → 740 |
+| 98311 | 13.0 → 11.6 | 0.35 → 0.21 | 109 → 83 | 270 → 215 | 952 → 908 |
+| 29774 | 13.7 → 12.1 | 0.49 → 0.21 | 113 → 87 | 310 → 204 | 894 → 816 |
+| 29772 | 13.5 → 12.5 | 0.28 → 0.14 | 98 → 71 | 221 → 164 | 848 → 786 |
+
 **The other shapes.** We ran 38 at scale 0.002 for 18 epochs, each sent before the last was complete, with the old and
 the new build sharing a core. Every digest was right. The median took 0.92 times the CPU. `grid-cut` took 1.27,
 `one-pair` 1.38 and `star` 1.18, but at most 1.03, 1.12 and 1.06 in four more runs. In other runs `cliques` took 1.02 to
