@@ -103,6 +103,7 @@ the new build sharing a core. Every digest was right. The median took 0.92 times
 
 ## What failed, and what is left
 
+- **The overlap has not been timed on real nodes.** The foretold time above is the only measure of it.
 - **Fetching a search's next vertices side by side** left its share of the profile as it was.
 - **The guard's seed 3 began to spread a hub in most epochs,** though only random draws had changed. At its scale a
   deputy may pass about 30 ends of a slice, so one of 64 slices exceeded that by chance. A slice may now have three

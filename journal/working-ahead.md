@@ -101,15 +101,15 @@ would save a sixth of the CPU. Profiles of one node with 2.4M links, on a busy h
 | Threads that run no worker: ledger, HTTP, reads, saving | 24.4 | 20.2 | 2.0 |
 
 The last row has nothing that was changed, so it shows the noise. The stages are a fifth of a row's cost, and they could
-not reach the aims if they were free. On four nodes, three quarters of the CPU was outside the workers, most of it in the
-ledger's threads and the transport. That is the next bottleneck, and after it the rings' cost for a lone account that
-joins or leaves.
+not reach the aims if they were free. On four nodes, three quarters of the CPU was outside the workers, most of it in
+the ledger's threads and the transport. That is the next bottleneck, and after it the rings' cost for a lone account
+that joins or leaves.
 
 **Why five nodes take more CPU is not settled.** Work that was done once, in large batches, is now done all through the
 epoch, and an idle thread spins for as long as steps keep beginning. To test that, rows were
-[saved up](../experiments/sightings-in-instalments.patch) for 12 instalments at the registrars and 32 at the keepers. Five
-nodes then took 77.4 µs (76.5 to 83.1) against 82.0 (73.6 to 83.9), and one node's p50 was 134 ms against 125. Neither is
-beyond the noise, so it was left out.
+[saved up](../experiments/sightings-in-instalments.patch) for 12 instalments at the registrars and 32 at the keepers.
+Five nodes then took 77.4 µs (76.5 to 83.1) against 82.0 (73.6 to 83.9), and one node's p50 was 134 ms against 125.
+Neither is beyond the noise, so it was left out.
 
 ## What is left
 
