@@ -4,14 +4,17 @@
 //! a queue, so that it can prefetch. A repair costs the subtrees that were cut off and the smaller sides of merges,
 //! and so at worst a few passes over the graph.
 
+mod least;
+mod seams;
+
 use std::mem::take;
 
+pub use self::seams::Bounds;
+use self::seams::Upper;
 use crate::graph::{Graph, Vertex};
 use crate::memory::prefetch;
 use crate::table::mix;
 
-/// So many vertices share one lower bound on their ids.
-const CHUNK: usize = 256;
 /// A vertex of this degree takes a rank this far above its parent's, so that other neighbours can replace that parent.
 const BUSY: u32 = 16;
 
@@ -25,10 +28,16 @@ pub struct Tree {
     pub shared: u32,
     /// Its vertex at the top level, while it is open.
     pub label: u32,
+    /// Its vertex in the upper forest, while it has seams. Its totals then count there.
+    upper: u32,
+    /// The links of the vertices that this repair has placed in it, which may bring in as many more.
+    promised: u32,
     /// Its root, or if it `is_merged`, the tree that takes it in.
     root: u32,
     is_merged: bool,
     is_touched: bool,
+    /// Whether this repair may merge it though it is not small, since it is new or a sweep has chosen it.
+    may_merge: bool,
     /// Whether `least` has left, and so is only a lower bound.
     is_stale: bool,
 }
@@ -36,7 +45,12 @@ pub struct Tree {
 impl Tree {
     fn digest(&self) -> u64 {
         let term = self.sum.wrapping_sub(mix(self.least)).wrapping_mul(mix(self.least) | 1);
-        if self.size > 0 && self.shared == 0 { term } else { 0 }
+        if self.size > 0 && self.shared == 0 && self.upper == 0 { term } else { 0 }
+    }
+
+    /// The sum and the smallest id that count under its own label.
+    pub fn totals(&self) -> (u64, u64) {
+        if self.upper == 0 { (self.sum, self.least) } else { (0, u64::MAX) }
     }
 
     fn offer(&mut self, least: u64, is_stale: bool) {
@@ -44,19 +58,32 @@ impl Tree {
     }
 }
 
+/// What trees spread over.
+#[derive(Clone, Copy, PartialEq)]
+enum Flood {
+    /// The vertices that each has just lost. These come first, since a ghost that changes tree costs a message.
+    Back,
+    Lost,
+    Merged,
+}
+
 pub struct Forest {
     pub graph: Graph,
     pub trees: Vec<Tree>,
     /// The digest of the trees that are whole rings, as of the last repair.
-    pub digest: u64,
+    digest: u64,
+    bounds: Bounds,
+    pub upper: Option<Box<Upper>>,
+    /// Changes to the number of links between two trees, which the upper forest has yet to hear of.
+    seams: Vec<(u32, u32, i32)>,
     /// The vertices' weights at the top level. A shard has none, since its weights follow from the ids.
     pub weights: Vec<u64>,
     /// For the caller to drain: the trees that have changed, with their old sums and smallest ids, and the shared
     /// vertices that may have changed tree.
-    pub touched: Vec<(u32, u64, u64)>,
+    pub touched: Vec<(u32, (u64, u64))>,
     pub moved: Vec<u32>,
     /// How many times a repair has placed a vertex.
-    pub placed: u64,
+    placed: u64,
     floors: Vec<u64>,
     free_trees: Vec<u32>,
     /// Vertices whose parent has gone, vertices in no tree with the tree that they left, and links between trees.
@@ -67,7 +94,7 @@ pub struct Forest {
 }
 
 impl Forest {
-    pub fn new() -> Self {
+    pub fn new(bounds: Bounds) -> Self {
         let mut graph = Graph::default();
         graph.vertices.push(Vertex::default());
         let (digest, weights, touched, moved, placed) = Default::default();
@@ -77,6 +104,9 @@ impl Forest {
             graph,
             trees,
             digest,
+            bounds,
+            upper: (bounds.small < u32::MAX).then(|| Box::new(Upper::new())),
+            seams: Vec::new(),
             weights,
             touched,
             moved,
@@ -90,14 +120,23 @@ impl Forest {
         }
     }
 
+    pub fn digest(&self) -> u64 {
+        self.digest.wrapping_add(self.upper.as_ref().map_or(0, |it| it.forest.digest))
+    }
+
+    pub fn placed(&self) -> u64 {
+        self.placed + self.upper.as_ref().map_or(0, |it| it.forest.placed)
+    }
+
     pub fn bytes(&self) -> usize {
-        self.graph.bytes() + size_of_val(&self.trees[..]) + 8 * self.weights.len()
+        let upper = self.upper.as_ref().map_or(0, |it| it.forest.bytes());
+        self.graph.bytes() + size_of_val(&self.trees[..]) + 8 * self.weights.len() + upper
     }
 
     /// Frees what a load has left behind, and makes room to grow.
     pub fn fit(&mut self) {
         (self.orphans, self.lost, self.bridges, self.queue) = Default::default();
-        (self.touched, self.moved) = Default::default();
+        (self.touched, self.moved, self.seams) = Default::default();
         self.graph.reserve();
         self.trees.reserve(self.trees.len());
     }
@@ -119,14 +158,17 @@ impl Forest {
     pub fn set_sum(&mut self, a: u32, b: u32, old: i64, new: i64) {
         let was_linked = [a, b].map(|it| self.graph.at(it).is_linked());
         self.graph.set_sum(a, b, old, new);
+        let trees = [a, b].map(|it| self.graph.at(it).tree);
+        let is_seam = trees[0] != trees[1] && !trees.contains(&0);
         if old == 0 && new > 0 {
-            let trees = [a, b].map(|it| self.graph.at(it).tree);
             self.note_link(a, was_linked[0]);
             self.note_link(b, was_linked[1]);
-            if trees[0] != trees[1] && !trees.contains(&0) {
+            if is_seam {
                 self.bridges.push((a, b));
+                self.seams.push((trees[0], trees[1], 1));
             }
         } else if old > 0 && new == 0 {
+            self.seams.extend(is_seam.then_some((trees[0], trees[1], -1)));
             for (near, far) in [(a, b), (b, a)] {
                 if self.graph.at(near).parent == far || !self.graph.at(near).is_linked() {
                     self.orphans.push(near);
@@ -138,6 +180,7 @@ impl Forest {
     fn note_link(&mut self, number: u32, was_linked: bool) {
         if !was_linked && self.graph.at(number).tree == 0 {
             self.lost.push((number, 0));
+            self.lower_floor(number);
         }
     }
 
@@ -148,11 +191,10 @@ impl Forest {
             self.count(number, old.tree, -1);
         }
         change(self);
-        let (new, chunk) = (*self.graph.at(number), number as usize / CHUNK);
-        if self.floors.len() <= chunk {
-            self.floors.resize(chunk + 1, u64::MAX);
+        let new = *self.graph.at(number);
+        if old.tree != 0 || new.is_linked() {
+            self.lower_floor(number);
         }
-        self.floors[chunk] = self.floors[chunk].min(new.id);
         if old.tree != 0 {
             self.count(number, old.tree, 1);
             self.orphans.extend((!new.is_linked()).then_some(number));
@@ -165,7 +207,7 @@ impl Forest {
         let it = &mut self.trees[tree as usize];
         if !std::mem::replace(&mut it.is_touched, true) {
             self.digest = self.digest.wrapping_sub(it.digest());
-            self.touched.push((tree, it.sum, it.least));
+            self.touched.push((tree, it.totals()));
         }
         it
     }
@@ -197,11 +239,13 @@ impl Forest {
             if self.trees[tree as usize].size == 0 {
                 self.free_trees.push(tree);
             } else if self.trees[tree as usize].is_stale {
-                let least = self.scan_for_least(tree).unwrap_or_else(|| self.walk_for_least(tree));
-                self.trees[tree as usize].least = least;
+                self.trees[tree as usize].least = self.find_least(tree);
             }
+        }
+        self.lift();
+        for &(tree, ..) in &self.touched {
             let it = &mut self.trees[tree as usize];
-            (it.is_touched, it.is_stale) = (false, false);
+            (it.is_touched, it.is_stale, it.may_merge, it.promised) = (false, false, false, 0);
             self.digest = self.digest.wrapping_add(it.digest());
         }
     }
@@ -231,8 +275,12 @@ impl Forest {
                 orphans.truncate(before);
                 self.graph.at_mut(number).parent = parent;
             } else {
+                let others = graph.neighbours(number).map(|far| graph.at(far).tree);
+                let others = others.filter(|&other| other != 0 && other != it.tree);
+                self.seams.extend(others.map(|other| (it.tree, other, -1)));
                 self.count(number, it.tree, -1);
-                (self.graph.at_mut(number).tree, self.graph.at_mut(number).parent) = (0, 0);
+                let lost = self.graph.at_mut(number);
+                (lost.tree, lost.parent, lost.rank) = (0, 0, it.tree);
                 self.lost.push((number, it.tree));
                 self.moved.extend(it.is(Vertex::SHARED).then_some(number));
             }
@@ -244,21 +292,13 @@ impl Forest {
     /// Lost vertices join a neighbour's tree, or else start new ones, from the busiest first.
     fn reattach(&mut self) {
         let mut lost = take(&mut self.lost);
-        for (at, &(number, old)) in lost.iter().enumerate() {
-            lost.get(at + 20).inspect(|it| self.prefetch_vertex(it.0));
-            lost.get(at + 15).inspect(|it| self.graph.prefetch_list(it.0, 0));
-            lost.get(at + 10).inspect(|it| self.graph.prefetch_neighbours(it.0));
-            if let Some(it) = lost.get(at + 5) {
-                self.graph.neighbours(it.0).take(4).for_each(|it| self.prefetch_tree(it));
-            }
-            let graph = &self.graph;
-            let placed = graph.neighbours(number).filter(|&it| graph.at(it).tree != 0);
-            let parent = placed.min_by_key(|&it| (graph.at(it).tree != old, graph.at(it).rank));
-            if let Some(parent) = parent.filter(|_| graph.at(number).tree == 0) {
-                self.place(number, parent, graph.at(parent).tree);
-            }
-        }
-        self.flood(false);
+        let left_a_heavy_tree =
+            |it: &&(u32, u32)| self.trees[it.1 as usize].size >= self.bounds.heavy();
+        self.join_neighbours(
+            &Vec::from_iter(lost.iter().filter(left_a_heavy_tree).copied()),
+            Flood::Back,
+        );
+        self.join_neighbours(&lost, Flood::Lost);
         lost.retain(|it| self.graph.at(it.0).tree == 0 && self.graph.at(it.0).is_linked());
         let degree = |number| self.graph.at(number).degree();
         let mut busy = Vec::from_iter(lost.iter().map(|it| it.0).filter(|&it| degree(it) >= BUSY));
@@ -267,10 +307,47 @@ impl Forest {
             if self.graph.at(root).tree == 0 {
                 let tree = self.new_tree(root);
                 self.place(root, 0, tree);
-                self.flood(false);
+                self.flood(Flood::Lost);
             }
         }
         self.lost = lost;
+    }
+
+    fn join_neighbours(&mut self, lost: &[(u32, u32)], over: Flood) {
+        for (at, &(number, old)) in lost.iter().enumerate() {
+            lost.get(at + 20).inspect(|it| self.prefetch_vertex(it.0));
+            let graph = &self.graph;
+            let ahead =
+                |by: usize| lost.get(at + by).map(|it| it.0).filter(|&it| graph.at(it).tree == 0);
+            ahead(15).inspect(|&it| graph.prefetch_list(it, 0));
+            ahead(10).inspect(|&it| graph.prefetch_neighbours(it));
+            if let Some(it) = ahead(5) {
+                graph.neighbours(it).take(4).for_each(|it| self.prefetch_tree(it));
+            }
+            if graph.at(number).tree != 0 {
+                continue;
+            }
+            let placed = graph.neighbours(number).filter(|&it| graph.at(it).tree != 0);
+            let placed = placed.filter(|&it| self.takes(graph.at(it).tree, number, over));
+            let parent = placed.min_by_key(|&it| (graph.at(it).tree != old, graph.at(it).rank));
+            if let Some(parent) = parent {
+                self.place(number, parent, graph.at(parent).tree);
+            }
+        }
+        self.flood(over);
+    }
+
+    /// Whether a tree may take in a vertex of no tree or another. It needs no room for a leaf, or for one that it had
+    /// before. A large hub is left to be a root, so that it is not cut off again.
+    fn takes(&self, tree: u32, number: u32, over: Flood) -> bool {
+        let (vertex, it) = (self.graph.at(number), &self.trees[tree as usize]);
+        let has_room = || it.size.saturating_add(it.promised) < self.bounds.full;
+        let is_taken = match over {
+            Flood::Merged => return self.survivor(vertex.tree) == tree,
+            Flood::Back => vertex.rank == tree,
+            Flood::Lost => vertex.rank == tree || vertex.degree() == 1 || has_room(),
+        };
+        is_taken && vertex.degree() < self.bounds.heavy().max(2)
     }
 
     fn new_tree(&mut self, root: u32) -> u32 {
@@ -279,13 +356,16 @@ impl Forest {
             self.trees.push(Tree::default());
             self.trees.len() as u32 - 1
         });
-        self.trees[tree as usize] = Tree { least: u64::MAX, root, ..Tree::default() };
+        self.trees[tree as usize] =
+            Tree { least: u64::MAX, root, may_merge: true, ..Tree::default() };
         tree
     }
 
     fn place(&mut self, number: u32, parent: u32, tree: u32) {
         if self.graph.at(number).tree == 0 {
             self.count(number, tree, 1);
+            self.trees[tree as usize].promised += self.graph.at(number).degree();
+            self.graph.at_mut(number).flags |= Vertex::QUEUED;
         }
         let step = if self.graph.at(number).degree() >= BUSY { BUSY } else { 1 };
         let rank = self.graph.at(parent).rank.checked_add(step).expect("ranks fit in 32 bits");
@@ -297,23 +377,27 @@ impl Forest {
         self.placed += 1;
     }
 
-    /// Spreads the queued vertices' trees over lost vertices, and over other trees if it `is_merging`.
-    fn flood(&mut self, is_merging: bool) {
+    /// Spreads the queued vertices' trees.
+    fn flood(&mut self, over: Flood) {
         let mut done = 0;
         while let Some(&number) = self.queue.get(done) {
             done += 1;
             self.queue.get(done + 12).inspect(|&&it| self.graph.prefetch_vertex(it));
             self.queue.get(done + 6).inspect(|&&it| self.graph.prefetch_neighbours(it));
             let tree = self.graph.at(number).tree;
+            self.graph.at_mut(number).flags &= !Vertex::QUEUED;
             for at in 0..self.graph.list(number).len() {
                 let list = self.graph.list(number);
                 list.get(at + 16).inspect(|&&it| self.graph.prefetch_vertex(it));
                 let (far, other) = (list[at], self.graph.at(list[at]).tree);
                 if far == 0 || other == tree {
-                } else if other == 0 || is_merging {
-                    self.place(far, number, tree);
-                } else {
+                } else if over == Flood::Merged || other == 0 {
+                    if self.takes(tree, far, over) {
+                        self.place(far, number, tree);
+                    }
+                } else if !self.graph.at(far).is(Vertex::QUEUED) {
                     self.bridges.push((number, far));
+                    self.seams.push((tree, other, 1));
                 }
             }
         }
@@ -343,6 +427,11 @@ impl Forest {
                 bridges[at] = (0, 0);
             } else if trees[0] != trees[1] {
                 trees.sort_by_key(|&it| self.trees[it as usize].size);
+                let Tree { size, may_merge, .. } = self.trees[trees[0] as usize];
+                if size > self.bounds.small && !(may_merge && size < self.bounds.heavy()) {
+                    bridges[at] = (0, 0);
+                    continue;
+                }
                 let small = *self.touch(trees[0]);
                 let emptied = Tree { size: 0, shared: 0, root: trees[1], is_merged: true, ..small };
                 self.trees[trees[0] as usize] = emptied;
@@ -353,37 +442,13 @@ impl Forest {
             }
         }
         for (near, far) in bridges.drain(..).flat_map(|(a, b)| [(a, b), (b, a)]) {
-            let tree = self.graph.at(near).tree;
-            if tree != self.graph.at(far).tree && !self.trees[tree as usize].is_merged {
+            let (tree, other) = (self.graph.at(near).tree, self.graph.at(far).tree);
+            if tree != other && self.survivor(other) == tree {
                 self.place(far, near, tree);
             }
         }
         self.bridges = bridges;
-        self.flood(true);
-    }
-
-    /// Finds a large tree's smallest id in the few chunks that could hold it, unless a walk would be cheaper.
-    fn scan_for_least(&mut self, tree: u32) -> Option<u64> {
-        let it = self.trees[tree as usize];
-        let mut budget = (8 * it.size as usize).checked_sub(self.floors.len() + 8 * CHUNK)?;
-        let mut least = self.graph.at(it.root).id;
-        for (floor, chunk) in self.floors.iter_mut().zip(self.graph.vertices.chunks(CHUNK)) {
-            if *floor < least {
-                budget = budget.checked_sub(CHUNK)?;
-                *floor = chunk.iter().fold(u64::MAX, |floor, it| floor.min(it.id));
-                let members = chunk.iter().filter(|it| it.tree == tree);
-                least = members.fold(least, |least, it| least.min(it.id));
-            }
-        }
-        Some(least)
-    }
-
-    fn walk_for_least(&mut self, tree: u32) -> u64 {
-        let mut members = take(&mut self.queue);
-        self.walk(tree, &mut members);
-        let least = members.drain(..).fold(u64::MAX, |least, it| least.min(self.graph.at(it).id));
-        self.queue = members;
-        least
+        self.flood(Flood::Merged);
     }
 
     /// Lists a tree's vertices.

@@ -12,7 +12,8 @@ const SCANNED: usize = 32;
 pub struct Vertex {
     /// The smallest account id that it stands for.
     pub id: u64,
-    /// Its tree in the forest, or 0, and its place there. Ranks rise from parent to child.
+    /// Its tree in the forest, or 0, and its place there. Ranks rise from parent to child. While it is in no tree,
+    /// `rank` is the tree that it left.
     pub tree: u32,
     pub parent: u32,
     pub rank: u32,
@@ -33,6 +34,8 @@ impl Vertex {
     pub const REPEATED: u8 = 4;
     pub const NEGATIVE: u8 = 8;
     pub const FREE: u8 = 16;
+    /// A repair has placed it, and has yet to count its seams.
+    pub const QUEUED: u8 = 32;
 
     pub fn new(id: u64, home: u8, flags: u8) -> Self {
         Self { id, home, flags, ..Self::default() }

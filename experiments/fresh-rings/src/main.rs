@@ -26,6 +26,7 @@ mod wire;
 use clap::Parser;
 use tidewater_workload::{Change, Part, Recipe, Shape, Workload, oracle};
 
+use forest::Bounds;
 use ranks::{Ranks, Tally};
 
 #[global_allocator]
@@ -62,11 +63,28 @@ struct Trial {
     /// Offer each small open tree a move once in so many epochs. At 0 nothing moves, and the top grows
     #[arg(long, default_value_t = 20)]
     sweep: usize,
+    /// About how many links make an account a hub
+    #[arg(long, default_value_t = 32)]
+    hub: u32,
+    /// The largest tree that a new link merges at once. At 4294967295, trees have no bounds
+    #[arg(long, default_value_t = 32)]
+    small: u32,
+    /// The same for the top
+    #[arg(long, default_value_t = 32)]
+    top_small: u32,
+    /// The size and links at which a tree is full, at scale 1
+    #[arg(long, default_value_t = 1 << 22)]
+    full: u32,
+    /// The same for the top
+    #[arg(long, default_value_t = 1 << 19)]
+    top_full: u32,
 }
 
 /// One epoch's tallies, before its close and after it.
 struct Epoch {
     changes: usize,
+    /// The most vertices that one rank placed.
+    most_placed: u64,
     before: Tally,
     after: Tally,
 }
@@ -78,26 +96,28 @@ fn row(change: &Change) -> (u64, u64, i8) {
 fn load(ranks: &mut Ranks, workload: &Workload) {
     for piece in workload.pieces(0, Part::WHOLE, 1 << 20) {
         workload.changes(0, piece).chunks(1 << 14).for_each(|it| ranks.feed(it.iter().map(row)));
-        ranks.settle();
+        ranks.settle(false);
     }
     ranks.defers_repairs = false;
-    ranks.settle();
+    ranks.settle(true);
     ranks.shards.iter_mut().for_each(shard::Shard::fit);
     ranks.top.forest.fit();
 }
 
 fn run_epoch(ranks: &mut Ranks, workload: &Workload, epoch: u64, is_late: bool) -> Epoch {
-    let changes = workload.changes(epoch, Part::WHOLE);
+    let (changes, placed) = (workload.changes(epoch, Part::WHOLE), ranks.placed());
     for moment in changes.chunks(changes.len().div_ceil(MOMENTS).max(1)) {
         if !is_late {
-            ranks.settle();
+            ranks.settle(false);
         }
         (0..PRODUCERS)
             .for_each(|it| ranks.feed(moment.iter().skip(it).step_by(PRODUCERS).map(row)));
     }
     let before = ranks.take_tally();
-    ranks.settle();
-    Epoch { changes: changes.len(), before, after: ranks.take_tally() }
+    ranks.settle(true);
+    let placed = std::iter::zip(placed, ranks.placed()).map(|(old, new)| new - old);
+    let most_placed = placed.max().unwrap_or(0);
+    Epoch { changes: changes.len(), most_placed, before, after: ranks.take_tally() }
 }
 
 fn report(trial: &Trial, ranks: &Ranks, timely: &[Epoch], late: &[Epoch]) -> Vec<(String, f64)> {
@@ -118,6 +138,7 @@ fn report(trial: &Trial, ranks: &Ranks, timely: &[Epoch], late: &[Epoch]) -> Vec
     };
     let (cpu, path_ms) = (whole(&|it| it.seconds.iter().sum()), |it: &Tally| it.path_seconds * 1e3);
     let open = ranks.top.forest.graph.vertices.iter().filter(|it| it.is_linked()).count();
+    let most_placed = timely.iter().map(|it| it.most_placed).max().unwrap_or(0);
     let figures = [
         ("changes_m", changes / scale / 1e6),
         ("barriers", BARRIERS),
@@ -134,6 +155,7 @@ fn report(trial: &Trial, ranks: &Ranks, timely: &[Epoch], late: &[Epoch]) -> Vec
         ("cpu_s", cpu / scale),
         ("top_s", whole(&|it| it.seconds[top]) / scale),
         ("busiest_s", timely.iter().map(busiest).sum::<f64>() / scale),
+        ("most_placed_m", most_placed as f64 / scale / 1e6),
         ("open_m", open as f64 / scale / 1e6),
         ("top_gb", ranks.top.forest.bytes() as f64 / scale / 1e9),
         ("hubs_m", ranks.shards[0].router.hubs.len() as f64 / scale / 1e6),
@@ -147,7 +169,13 @@ fn report(trial: &Trial, ranks: &Ranks, timely: &[Epoch], late: &[Epoch]) -> Vec
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let trial = Trial::parse();
     let workload = Workload::new(Recipe::new(trial.shape, trial.scale, trial.seed))?;
-    let mut ranks = Ranks::new(trial.shards.into());
+    let [bounds, top] =
+        [(trial.small, trial.full), (trial.top_small, trial.top_full)].map(|(small, full)| {
+            let full = (f64::from(full) * trial.scale) as u32;
+            if small == u32::MAX { Bounds::NONE } else { Bounds { small, full } }
+        });
+    let mut ranks = Ranks::new(trial.shards.into(), bounds, top);
+    ranks.shards.iter_mut().for_each(|it| it.hub_links = trial.hub / 2);
     let links = placement::place(&workload, trial.group, &mut ranks.shards);
     load(&mut ranks, &workload);
     let mut digests = vec![ranks.digest()];
@@ -162,8 +190,8 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     };
     let placed = |ranks: &Ranks| {
         [
-            ranks.shards.iter().map(|it| it.forest.placed).sum(),
-            ranks.top.forest.placed,
+            ranks.shards.iter().map(|it| it.forest.placed()).sum(),
+            ranks.top.forest.placed(),
             ranks.shards.iter().map(|it| it.moves.count).sum(),
         ]
     };

@@ -7,8 +7,6 @@ use crate::router::owner;
 use crate::shard::Shard;
 use crate::table::{Table, mix};
 
-const HUB_DEGREE: u32 = 32;
-
 fn root(parents: &mut [u32], mut at: u32) -> u32 {
     while parents[at as usize] != at {
         parents[at as usize] = parents[parents[at as usize] as usize];
@@ -37,10 +35,11 @@ pub fn place(workload: &Workload, largest: u32, shards: &mut [Shard]) -> usize {
         }
     }
     drop(index);
+    let hub_degree = 2 * shards[0].hub_links;
     let mut degrees = vec![0u32; ids.len()];
     links.iter().flatten().for_each(|&it| degrees[it as usize] += 1);
     let rows = links.len();
-    links.retain(|link| link.iter().all(|&it| degrees[it as usize] < HUB_DEGREE));
+    links.retain(|link| link.iter().all(|&it| degrees[it as usize] < hub_degree));
     for at in 1..links.len() {
         links.swap(at, (mix(at as u64) % (at as u64 + 1)) as usize);
     }
@@ -56,7 +55,7 @@ pub fn place(workload: &Workload, largest: u32, shards: &mut [Shard]) -> usize {
     for (number, &id) in ids.iter().enumerate().skip(1) {
         let home = owner(root(&mut parents, number as u32).into(), shards.len()) as u8;
         shards[owner(id, shards.len())].router.home(id, |_| home);
-        if degrees[number] >= HUB_DEGREE {
+        if degrees[number] >= hub_degree {
             shards.iter_mut().for_each(|it| it.router.hubs.set(id, home + 1));
         }
     }

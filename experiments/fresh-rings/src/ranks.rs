@@ -2,6 +2,7 @@
 
 use std::mem::take;
 
+use crate::forest::Bounds;
 use crate::shard::Shard;
 use crate::top::Top;
 use crate::wire::{KINDS, Packet};
@@ -51,10 +52,10 @@ fn timed(work: impl FnOnce()) -> f64 {
 }
 
 impl Ranks {
-    pub fn new(shards: usize) -> Self {
+    pub fn new(shards: usize, bounds: Bounds, top: Bounds) -> Self {
         Self {
-            shards: (0..shards).map(|it| Shard::new(it as u8, shards)).collect(),
-            top: Top::new(),
+            shards: (0..shards).map(|it| Shard::new(it as u8, shards, bounds)).collect(),
+            top: Top::new(top),
             defers_repairs: true,
             tally: Tally { seconds: vec![0.0; shards + 1], ..Tally::default() },
             inboxes: vec![Packet::default(); shards + 1],
@@ -71,8 +72,18 @@ impl Ranks {
     pub fn digest(&self) -> u64 {
         self.shards
             .iter()
-            .map(|it| it.forest.digest)
-            .fold(self.top.forest.digest, u64::wrapping_add)
+            .map(|it| it.forest.digest())
+            .fold(self.top.forest.digest(), u64::wrapping_add)
+    }
+
+    /// How many vertices each rank has placed.
+    pub fn placed(&self) -> Vec<u64> {
+        self.shards
+            .iter()
+            .map(|it| &it.forest)
+            .chain([&self.top.forest])
+            .map(|it| it.placed())
+            .collect()
     }
 
     /// Gives one of the shards a batch, for the next beat.
@@ -86,8 +97,10 @@ impl Ranks {
         self.on_each(|shard| shard.begin(epoch));
         if sweep > 0 {
             self.on_each(|shard| shard.choose_moves(sweep));
+            self.tally.seconds[self.shards.len()] +=
+                timed(|| self.top.forest.close_seams(sweep, epoch));
             self.defers_repairs = true;
-            self.settle();
+            self.settle(false);
             self.defers_repairs = false;
             self.on_each(Shard::send_moved_links);
         }
@@ -100,10 +113,10 @@ impl Ranks {
     }
 
     /// Runs beats until no message is on its way. Only then does the top repair its forest.
-    pub fn settle(&mut self) {
+    pub fn settle(&mut self, has_closed: bool) {
         while self.beat() {}
         if !self.defers_repairs {
-            let seconds = timed(|| self.top.repair());
+            let seconds = timed(|| self.top.repair(has_closed));
             self.tally.seconds[self.shards.len()] += seconds;
             self.tally.path_seconds += seconds;
         }

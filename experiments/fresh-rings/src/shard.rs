@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use crate::forest::Forest;
+use crate::forest::{Bounds, Forest};
 use crate::graph::Vertex;
 use crate::moves::Moves;
 use crate::router::{Router, owner};
@@ -15,13 +15,13 @@ use crate::sharing::Sharing;
 use crate::table::Table;
 use crate::wire::{Kind, Packet, Row, deltas};
 
-/// An account becomes a hub once it is the key of about so many links to ghosts.
-const HUB_LINKS: u32 = 16;
 /// So many rows are prefetched together.
 const GROUP: usize = 32;
 
 pub struct Shard {
     me: u8,
+    /// An account becomes a hub once it is the key of about so many links to ghosts.
+    pub hub_links: u32,
     pub router: Router,
     pub forest: Forest,
     sharing: Sharing,
@@ -37,11 +37,23 @@ pub struct Shard {
 }
 
 impl Shard {
-    pub fn new(me: u8, shards: usize) -> Self {
+    pub fn new(me: u8, shards: usize, bounds: Bounds) -> Self {
         let (index, negatives, emptied, free, moves) = Default::default();
         let (router, sharing) = (Router::new(me, shards), Sharing::new(me, shards));
-        let (forest, out) = (Forest::new(), vec![Packet::default(); shards + 1]);
-        Self { me, router, forest, sharing, moves, index, negatives, emptied, free, out }
+        let (forest, out) = (Forest::new(bounds), vec![Packet::default(); shards + 1]);
+        Self {
+            me,
+            hub_links: 16,
+            router,
+            forest,
+            sharing,
+            moves,
+            index,
+            negatives,
+            emptied,
+            free,
+            out,
+        }
     }
 
     pub fn bytes(&self) -> usize {
@@ -79,6 +91,7 @@ impl Shard {
 
     /// No row may be on its way from now until [`Self::send_moved_links`], and no repair may run.
     pub fn choose_moves(&mut self, sweep: usize) {
+        self.forest.close_seams(sweep, self.router.epoch);
         self.moves.choose(sweep, &self.router, &mut self.forest, &mut self.sharing, &mut self.out);
     }
 
@@ -186,7 +199,7 @@ impl Shard {
             }
             self.forest.set_sum(key, far, old, new.max(0));
             let degree = self.forest.graph.at(key).degree();
-            if old == 0 && degree >= HUB_LINKS && degree.is_power_of_two() {
+            if old == 0 && degree >= self.hub_links && degree.is_power_of_two() {
                 self.consider_hub(key);
             }
         }
@@ -202,7 +215,7 @@ impl Shard {
         let ghosts = graph.neighbours(number).filter(|&it| graph.at(it).home != self.me);
         let ghosts = Vec::from_iter(ghosts);
         if ghosts.iter().filter(|&&it| self.router.hubs.get(graph.at(it).id) == 0).count()
-            < HUB_LINKS as usize * 3 / 4
+            < self.hub_links as usize * 3 / 4
         {
             return;
         }

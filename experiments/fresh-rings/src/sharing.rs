@@ -8,7 +8,7 @@ use foldhash::HashMap;
 use crate::forest::Forest;
 use crate::graph::Vertex;
 use crate::memory::prefetch;
-use crate::wire::{Kind, Packet, deltas};
+use crate::wire::{Kind, Packet};
 
 #[derive(Clone, Copy, Default)]
 struct Told {
@@ -24,23 +24,28 @@ pub struct Sharing {
     told: Vec<Told>,
     /// The labels of the ghosts of vertices that have several.
     several: HashMap<u32, Vec<u32>>,
+    /// For each vertex of the upper forest: the labels of its tree and of the upper tree, if the top has that edge.
+    lifted: Vec<(u32, u32)>,
     ports: u32,
     free_labels: Vec<u32>,
     /// The changes to edges that have not been sent. Most of those between large trees cancel or add up here.
     edges: HashMap<(u32, u32), i64>,
+    /// How many accounts each two labels share. The top is told only whether that is zero.
+    counts: HashMap<(u32, u32), u32>,
     scratch: Vec<u32>,
 }
 
 impl Sharing {
     pub fn new(me: u8, shards: usize) -> Self {
-        let (several, ports, free_labels, edges, scratch) = Default::default();
+        let (several, lifted, ports, free_labels, edges, counts, scratch) = Default::default();
         let (me, shards, told) = (me.into(), shards as u32, vec![Told::default()]);
-        Self { me, shards, told, several, ports, free_labels, edges, scratch }
+        Self { me, shards, told, several, lifted, ports, free_labels, edges, counts, scratch }
     }
 
     pub fn bytes(&self) -> usize {
         let lists = self.several.values().map(|it| 16 + 4 * it.capacity());
-        8 * self.told.len() + 38 * self.several.capacity() + lists.sum::<usize>()
+        let counts = 15 * self.counts.capacity();
+        counts + 8 * self.told.len() + 38 * self.several.capacity() + lists.sum::<usize>()
     }
 
     pub fn add_vertex(&mut self) {
@@ -125,23 +130,45 @@ impl Sharing {
         }
     }
 
-    pub fn publish(&mut self, forest: &mut Forest, out: &mut [Packet]) {
-        let (top, shards) = out.split_last_mut().expect("the top has a packet");
-        for (number, sum, least) in forest.touched.drain(..) {
+    fn publish_totals(&mut self, forest: &mut Forest, top: &mut Packet) {
+        for (number, totals) in forest.touched.drain(..) {
             let tree = &mut forest.trees[number as usize];
             if tree.shared == 0 {
                 self.free_labels
                     .extend(Some(std::mem::take(&mut tree.label)).filter(|&it| it != 0));
-            } else if tree.label == 0 || (sum, least) != (tree.sum, tree.least) {
+            } else if tree.label == 0 || totals != tree.totals() {
                 if tree.label == 0 {
                     tree.label = self.free_labels.pop().unwrap_or_else(|| {
                         self.ports += 1;
                         self.ports * self.shards + self.me
                     });
                 }
-                top.push(Kind::Totals, (tree.label, (tree.sum, tree.least)));
+                top.push(Kind::Totals, (tree.label, tree.totals()));
             }
         }
+    }
+
+    /// An open tree with seams keeps its label, so that its ghosts need not speak again. The top is given an edge from
+    /// that to the label of its upper tree, which has the totals.
+    fn publish_seams(&mut self, forest: &mut Forest, top: &mut Packet) {
+        let Some(upper) = &mut forest.upper else { return };
+        self.publish_totals(&mut upper.forest, top);
+        self.lifted.resize(upper.trees.len(), (0, 0));
+        for number in upper.forest.moved.drain(..) {
+            let (it, tree) = (upper.forest.graph.at(number), upper.trees[number as usize]);
+            let labels =
+                (forest.trees[tree as usize].label, upper.forest.trees[it.tree as usize].label);
+            let new = if it.is(Vertex::SHARED) { labels } else { (0, 0) };
+            let old = std::mem::replace(&mut self.lifted[number as usize], new);
+            Self::count(&mut self.edges, old.0, old.1, -1);
+            Self::count(&mut self.edges, new.0, new.1, 1);
+        }
+    }
+
+    pub fn publish(&mut self, forest: &mut Forest, out: &mut [Packet]) {
+        let (top, shards) = out.split_last_mut().expect("the top has a packet");
+        self.publish_totals(forest, top);
+        self.publish_seams(forest, top);
         for (at, &number) in forest.moved.iter().enumerate() {
             forest.moved.get(at + 8).inspect(|&&it| self.prefetch(it));
             let (it, told) = (forest.graph.at(number), &mut self.told[number as usize]);
@@ -160,8 +187,15 @@ impl Sharing {
         }
         forest.moved.clear();
         let used = self.edges.len();
-        for (labels, sum) in self.edges.drain() {
-            deltas(sum).for_each(|delta| top.push(Kind::Edge, (labels, delta)));
+        for (labels, delta) in self.edges.drain().filter(|it| it.1 != 0) {
+            let count = self.counts.entry(labels).or_default();
+            let old = std::mem::replace(count, count.strict_add_signed(delta as i32));
+            if *count == 0 {
+                self.counts.remove(&labels);
+                top.push(Kind::Edge, (labels, -1i8));
+            } else if old == 0 {
+                top.push(Kind::Edge, (labels, 1i8));
+            }
         }
         self.edges.shrink_to(4 * used + 1024);
     }

@@ -3,6 +3,7 @@
 use tidewater_workload::Change;
 use tidewater_workload::oracle::Graph;
 
+use crate::forest::Bounds;
 use crate::ranks::Ranks;
 use crate::router::owner;
 use crate::table::mix;
@@ -17,18 +18,22 @@ fn random_changes_give_the_digests_of_a_plain_union_find() {
             state % limit
         };
         let (accounts, sweep) = (4 << below(9), below(4) as usize);
-        let (mut ranks, mut graph) = (Ranks::new(1 + below(9) as usize), Graph::default());
+        let shards = 1 + below(9) as usize;
+        let [bounds, top] = [(); 2].map(|()| match below(4) {
+            0 => Bounds::NONE,
+            _ => Bounds { small: below(5) as u32, full: 1 << below(10) },
+        });
+        let (mut ranks, mut graph) = (Ranks::new(shards, bounds, top), Graph::default());
         let mut pending: Vec<Change> = Vec::new();
         ranks.defers_repairs = false;
         // Accounts that follow their neighbours have few ghosts, and so seldom become hubs.
-        let shards = ranks.shards.len();
         for account in 0..accounts * (seed % 2) {
             let home = below(shards as u64) as u8;
             ranks.shards[owner(account, shards)].router.home(account, |_| home);
         }
         for epoch in 0..40 {
             ranks.begin(epoch, sweep);
-            for _ in 0..1 + below(3) {
+            for left in (0..1 + below(3)).rev() {
                 let (busy, undone) = (below(accounts), below(5));
                 for _ in 0..below(400) {
                     let change = if below(4) < undone && !pending.is_empty() {
@@ -43,7 +48,7 @@ fn random_changes_give_the_digests_of_a_plain_union_find() {
                     graph.apply([change]);
                     ranks.feed([crate::row(&change)].into_iter());
                 }
-                ranks.settle();
+                ranks.settle(left == 0);
             }
             assert_eq!(ranks.digest(), graph.rings().digest(), "seed {seed}, epoch {epoch}");
         }

@@ -1,16 +1,22 @@
 //! The top level: a forest whose vertices are the shards' open trees. It lasts from one epoch to the next.
 
-use crate::forest::Forest;
+use crate::forest::{Bounds, Forest};
 use crate::graph::Vertex;
 use crate::wire::{Kind, Packet};
 
+/// Before the close, a repair waits until it has a message for so many of the vertices that the last one placed.
+const PLACED_A_MESSAGE: u64 = 2;
+
 pub struct Top {
     pub forest: Forest,
+    /// The messages since the last repair, and the vertices that it placed.
+    heard: u64,
+    cost: u64,
 }
 
 impl Top {
-    pub fn new() -> Self {
-        Self { forest: Forest::new() }
+    pub fn new(bounds: Bounds) -> Self {
+        Self { forest: Forest::new(bounds), heard: 0, cost: 0 }
     }
 
     fn make_room(&mut self, label: u32) {
@@ -25,6 +31,7 @@ impl Top {
         let edges = inbox.read::<((u32, u32), i8)>(Kind::Edge);
         let labels = totals.iter().map(|it| it.0).chain(edges.iter().map(|it| it.0.0.max(it.0.1)));
         self.make_room(labels.max().unwrap_or(0));
+        self.heard += (totals.len() + edges.len()) as u64;
         let forest = &mut self.forest;
         for (at, &(label, (sum, least))) in totals.iter().enumerate() {
             totals.get(at + 16).inspect(|it| forest.prefetch_vertex(it.0));
@@ -46,8 +53,13 @@ impl Top {
         }
     }
 
-    pub fn repair(&mut self) {
-        self.forest.repair();
-        self.forest.touched.clear();
+    pub fn repair(&mut self, has_closed: bool) {
+        if has_closed || PLACED_A_MESSAGE * self.heard >= self.cost {
+            let placed = self.forest.placed();
+            self.forest.repair();
+            self.forest.touched.clear();
+            self.forest.upper.iter_mut().for_each(|it| it.forest.touched.clear());
+            (self.heard, self.cost) = (0, self.forest.placed() - placed);
+        }
     }
 }
