@@ -59,6 +59,7 @@ impl Engine {
             secret: setup.secret,
             cuts: Arc::new(Cuts::new(setup.first_epoch)),
             horizons: Arc::default(),
+            cold_storage: Default::default(),
             is_short_of_memory: Arc::default(),
             closed_at: Arc::default(),
             skipped_time: Arc::default(),
@@ -93,6 +94,11 @@ impl Engine {
     /// through [`Engine::work`], as a test would want.
     pub fn catch_panics(&mut self) {
         self.catches_panics = true;
+    }
+
+    /// Lets [cold values](crate::Cold) leave memory for `store`. Call it at most once, before any restore.
+    pub fn keep_cold_in(&self, store: Arc<dyn crate::ColdStore>) {
+        self.environment.cold_storage.set_store(store);
     }
 
     /// Lets in no epoch up to `last` until the one before it is complete. That is slower, but
@@ -316,10 +322,13 @@ impl Engine {
             signals.flush(Reason::Ready);
         }
         let mut schedule = schedule.lock();
-        let woken = schedule.wake(delivered.slots) + also(&mut schedule);
+        let woken = schedule.post(delivered.slots) + also(&mut schedule);
         let resumed = schedule.resume_if(|| exchange.has_room());
-        let is_idle = schedule.is_idle();
+        let (is_idle, has_gathered) = (schedule.is_idle(), schedule.has_gathered());
         drop(schedule);
+        if has_gathered {
+            signals.flush(Reason::Mail);
+        }
         signals.work(woken + resumed);
         is_idle
     }
@@ -404,7 +413,8 @@ impl Engine {
         chunk: &[u8],
         segments: SegmentSet,
     ) -> Result<(), RestoreError> {
-        self.states(worker).ok_or(RestoreError::Elsewhere(worker))?.restore(chunk, segments)
+        let states = self.states(worker).ok_or(RestoreError::Elsewhere(worker))?;
+        self.environment.cold_storage.adopting(|| states.restore(chunk, segments))
     }
 
     /// Has workers keep undo logs back to each cut from `oldest` on, while they track changes. Logs begin
@@ -451,7 +461,9 @@ impl Engine {
     pub fn reserve(&self, awaited: &Awaited) -> Reserve {
         let mut all = Reserve::default();
         for reserver in self.slots.iter().flat_map(|slot| &slot.exports.reservers) {
-            let Reserve { own, on_one_worker, standing, is_unknown } = reserver(awaited);
+            let Reserve { own, on_one_worker, standing, is_unknown, time_limit } =
+                reserver(awaited);
+            all.time_limit = all.time_limit.into_iter().chain(time_limit).min();
             all.is_unknown |= is_unknown;
             all.own += own / self.slots.len() as u64;
             all.standing += standing / self.slots.len() as u64;
