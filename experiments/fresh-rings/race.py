@@ -17,7 +17,7 @@ from statistics import mean
 
 COLUMNS = (
     "barriers hops all_mb busiest_mb bytes_a_change cpu_us cpu_s busiest_s top_s "
-    "path_ms worst_path_ms late_path_ms top_gb bytes_a_link moved_m"
+    "path_ms worst_path_ms late_path_ms most_placed_m top_gb bytes_a_link moved_m"
 )
 
 

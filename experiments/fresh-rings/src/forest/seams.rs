@@ -62,13 +62,16 @@ impl Forest {
     /// Adds up the changes to the number of seams between each two trees. A merged tree's go to its survivor.
     fn take_seams(&mut self, upper: &mut Upper) -> HashMap<(u32, u32), i64> {
         let mut seams = take(&mut self.seams);
-        for &(tree, ..) in &self.touched {
-            let (it, forest) = (&self.trees[tree as usize], &mut upper.forest);
+        for at in 0..self.touched.len() {
+            let tree = self.touched[at].0;
+            let (it, forest) = (self.trees[tree as usize], &mut upper.forest);
             if it.is_merged && it.upper != 0 {
                 for far in Vec::from_iter(forest.graph.neighbours(it.upper)) {
                     let (sum, other) = (forest.graph.sum(it.upper, far), upper.trees[far as usize]);
                     forest.set_sum(it.upper, far, sum, 0);
                     seams.push((tree, other, sum as i32));
+                    // These may be its last seams, and cancel with others that have gone.
+                    self.touch(other);
                 }
             }
         }
