@@ -9,6 +9,9 @@ mod seams;
 
 use std::mem::take;
 
+use foldhash::HashMap;
+
+use self::least::Smallest;
 pub use self::seams::Bounds;
 use self::seams::Upper;
 use crate::graph::{Graph, Vertex};
@@ -36,6 +39,7 @@ pub struct Tree {
     root: u32,
     is_merged: bool,
     is_touched: bool,
+    has_smallest: bool,
     /// Whether this repair may merge it though it is not small, since it is new or a sweep has chosen it.
     may_merge: bool,
     /// Whether `least` has left, and so is only a lower bound.
@@ -84,7 +88,7 @@ pub struct Forest {
     pub moved: Vec<u32>,
     /// How many times a repair has placed a vertex.
     placed: u64,
-    floors: Vec<u64>,
+    smallest: HashMap<u32, Smallest>,
     free_trees: Vec<u32>,
     /// Vertices whose parent has gone, vertices in no tree with the tree that they left, and links between trees.
     orphans: Vec<u32>,
@@ -98,7 +102,7 @@ impl Forest {
         let mut graph = Graph::default();
         graph.vertices.push(Vertex::default());
         let (digest, weights, touched, moved, placed) = Default::default();
-        let (floors, free_trees, orphans, lost, bridges, queue) = Default::default();
+        let (smallest, free_trees, orphans, lost, bridges, queue) = Default::default();
         let trees = vec![Tree::default()];
         Self {
             graph,
@@ -111,7 +115,7 @@ impl Forest {
             touched,
             moved,
             placed,
-            floors,
+            smallest,
             free_trees,
             orphans,
             lost,
@@ -180,7 +184,6 @@ impl Forest {
     fn note_link(&mut self, number: u32, was_linked: bool) {
         if !was_linked && self.graph.at(number).tree == 0 {
             self.lost.push((number, 0));
-            self.lower_floor(number);
         }
     }
 
@@ -192,11 +195,11 @@ impl Forest {
         }
         change(self);
         let new = *self.graph.at(number);
-        if old.tree != 0 || new.is_linked() {
-            self.lower_floor(number);
-        }
         if old.tree != 0 {
             self.count(number, old.tree, 1);
+            if new.id != old.id {
+                self.note_member(number, old.tree);
+            }
             self.orphans.extend((!new.is_linked()).then_some(number));
         } else if new.is_linked() {
             self.note_link(number, old.is_linked());
@@ -238,6 +241,7 @@ impl Forest {
             let tree = self.touched[at].0;
             if self.trees[tree as usize].size == 0 {
                 self.free_trees.push(tree);
+                self.forget_smallest(tree);
             } else if self.trees[tree as usize].is_stale {
                 self.trees[tree as usize].least = self.find_least(tree);
             }
@@ -372,6 +376,7 @@ impl Forest {
         let it = self.graph.at_mut(number);
         (it.tree, it.parent, it.rank) = (tree, parent, rank);
         self.moved.extend(it.is(Vertex::SHARED).then_some(number));
+        self.note_member(number, tree);
         self.graph.prefetch_list(number, 0);
         self.queue.push(number);
         self.placed += 1;

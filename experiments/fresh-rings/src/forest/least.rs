@@ -1,47 +1,76 @@
 //! Finds a tree's smallest id again, once that account has left it.
+//!
+//! That takes a pass over the tree. A large tree keeps its smallest ids from that pass, so many must leave before the
+//! next.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
 use std::mem::take;
 
 use super::Forest;
 
-/// So many vertices share one lower bound on their ids.
-const CHUNK: usize = 256;
+/// A tree keeps one in so many of its ids, if that is at least [`FEWEST`].
+const ONE_IN: usize = 32;
+const FEWEST: usize = 4;
+/// A tree with one in so many of all vertices is found sooner by a scan than by a walk.
+const SCANNED_ONE_IN: usize = 16;
+
+/// Each of a tree's vertices whose id is at most `bound`, after that id. Some entries may be out of date.
+pub(super) struct Smallest {
+    bound: u64,
+    heap: BinaryHeap<Reverse<(u64, u32)>>,
+    /// With more entries than this it is dropped.
+    room: usize,
+}
 
 impl Forest {
-    /// Call it for a vertex that is in a tree, or about to be.
-    pub(super) fn lower_floor(&mut self, number: u32) {
-        let chunk = number as usize / CHUNK;
-        if self.floors.len() <= chunk {
-            self.floors.resize(chunk + 1, u64::MAX);
+    /// Call it when a vertex joins a tree, or may have another id.
+    pub(super) fn note_member(&mut self, number: u32, tree: u32) {
+        if self.trees[tree as usize].has_smallest {
+            let (id, it) = (self.graph.at(number).id, self.smallest.get_mut(&tree));
+            let it = it.expect("the tree says that it has them");
+            it.heap.extend((id <= it.bound).then_some(Reverse((id, number))));
+            if it.heap.len() > it.room {
+                self.forget_smallest(tree);
+            }
         }
-        self.floors[chunk] = self.floors[chunk].min(self.graph.at(number).id);
+    }
+
+    pub(super) fn forget_smallest(&mut self, tree: u32) {
+        if take(&mut self.trees[tree as usize].has_smallest) {
+            self.smallest.remove(&tree);
+        }
     }
 
     pub(super) fn find_least(&mut self, tree: u32) -> u64 {
-        self.scan_for_least(tree).unwrap_or_else(|| self.walk_for_least(tree))
-    }
-
-    /// Finds a large tree's smallest id in the few chunks that could hold it, unless a walk would be cheaper.
-    fn scan_for_least(&mut self, tree: u32) -> Option<u64> {
-        let it = self.trees[tree as usize];
-        let mut budget = (8 * it.size as usize).checked_sub(self.floors.len() + 8 * CHUNK)?;
-        let mut least = self.graph.at(it.root).id;
-        for (floor, chunk) in self.floors.iter_mut().zip(self.graph.vertices.chunks(CHUNK)) {
-            if *floor < least {
-                budget = budget.checked_sub(CHUNK)?;
-                let placed = chunk.iter().filter(|it| it.tree != 0);
-                *floor = placed.fold(u64::MAX, |floor, it| floor.min(it.id));
-                let members = chunk.iter().filter(|it| it.tree == tree);
-                least = members.fold(least, |least, it| least.min(it.id));
+        if let Some(it) = self.smallest.get_mut(&tree) {
+            while let Some(&Reverse((id, number))) = it.heap.peek() {
+                if (self.graph.at(number).tree, self.graph.at(number).id) == (tree, id) {
+                    return id;
+                }
+                it.heap.pop();
             }
+            self.forget_smallest(tree);
         }
-        Some(least)
-    }
-
-    fn walk_for_least(&mut self, tree: u32) -> u64 {
-        let mut members = take(&mut self.queue);
-        self.walk(tree, &mut members);
-        let least = members.drain(..).fold(u64::MAX, |least, it| least.min(self.graph.at(it).id));
+        let (mut members, size) = (take(&mut self.queue), self.trees[tree as usize].size as usize);
+        if size * SCANNED_ONE_IN < self.graph.vertices.len() {
+            self.walk(tree, &mut members);
+        } else {
+            members.extend(
+                (0..).zip(&self.graph.vertices).filter(|it| it.1.tree == tree).map(|it| it.0),
+            );
+        }
+        let ids = members.iter().map(|&it| (self.graph.at(it).id, it));
+        let least = ids.clone().min().expect("the tree has vertices").0;
+        if let kept @ FEWEST.. = size / ONE_IN {
+            let mut ids = Vec::from_iter(ids);
+            let bound = ids.select_nth_unstable(kept).1.0;
+            let heap =
+                BinaryHeap::from_iter(ids.into_iter().filter(|it| it.0 <= bound).map(Reverse));
+            self.smallest.insert(tree, Smallest { bound, room: 4 * heap.len(), heap });
+            self.trees[tree as usize].has_smallest = true;
+        }
+        members.clear();
         self.queue = members;
         least
     }
