@@ -1,7 +1,7 @@
 # Rings from ghosts and a lasting top level
 
 **The rings job.** A design from a blank page does an ordinary change with a sixth of the CPU and a quarter of the
-bytes. It has cliffs, so it stays an experiment.
+bytes. Bounded trees remove its stalls on most awkward shapes, but its top is still one thread.
 
 The code is in [`experiments/fresh-rings`](../experiments/fresh-rings/src/main.rs). It is the bare algorithm, as ranks
 that exchange bytes in lock step. It has not run on a network.
@@ -112,13 +112,79 @@ brackets. Ghosts took 6 to 9 hops on all of them, and segments 12 to 44.
 On `star`, ghosts take 34 bytes and 0.8 µs a change. Segments took 13,000 bytes, which we put down to the limit on a hot
 account that the simulator shrinks with the scale.
 
-We inferred two causes of the cliffs, and removed neither.
+We inferred two causes of the cliffs. [Bounded trees](#bounded-trees) deal with the first.
 
 - **A shard labels every account, and its trees have no bound.** One link between two local giants relabels millions of
   accounts, and so does the loss of a root. In `twins` that costs seconds, and only the order of its rows kept that
   before the close. Segments bound this by the size of a block.
 - **The top is one thread.** Where no grouping lasts, it gets most of the graph. Even on `ordinary`, five times the rate
   would fill it on most seeds.
+
+## Bounded trees
+
+The figures above are from before these rules.
+
+1. **A new link merges two trees only if one has at most 32 vertices.** Otherwise it is a *seam*. The trees with seams
+   are the vertices of an *upper* forest on the same rank. An open tree keeps its label, so its ghosts stay silent when
+   giants join or part. The sweep merges a tree into a larger neighbour with a chance of `64 / size`, unless it has a
+   sixteenth of the next limit.
+2. **A tree is *full* at 4M vertices and links.** It then takes in only leaves, small trees and what it has just lost.
+   So the bound is soft: a tree can still grow by small steps, and a star stays whole. A large hub is always left to be a
+   root.
+3. **The top has the same two forests,** and its trees are full at 0.5M.
+4. **The top repairs before the close only when that pays:** once it has heard a message for every two vertices that
+   its last repair placed.
+5. **A home tells the top only whether two trees share an account,** and keeps the count itself.
+6. **A large tree keeps its smallest ids in a heap,** once it has had to look for them.
+
+Cells are segments → ghosts before → after, at scale 0.01. Ghosts ran in pairs on a very busy machine, once each, so
+times may be off by half. Segments are those of the table above. Every digest was right.
+
+| Shape | Bytes a change | All CPU, s | Busiest shard, s | The top, s | Worst epoch after the close, s |
+|---|--:|--:|--:|--:|--:|
+| `new-hub` | 105 → 38 → 38 | 18 → 88 → 11 | 1.6 → 12 → 1.1 | 0.0 → 0.0 | 2.8 → 3.8 → 0.08 |
+| `twins` | 165 → 75 → 64 | 21 → 6.7 → 6.1 | 1.5 → 3.2 → 0.5 | 0.2 → 0.2 | 0.6 → 0.03 → 0.2 |
+| `shuffle` | 985 → 177 → 177 | 175 → 70 → 37 | 12 → 1.6 → 2.0 | 51 → **12** | 5.8 → 10 → 5.6 |
+| `nested` | 139 → 130 → 139 | 27 → 22 → 24 | 1.9 → 3.1 → **2.4** | 3.0 → **1.8** | 0.8 → 6.0 → **1.5** |
+| `hub-loss` | 213 → 100 → 145 | 37 → 12 → 41 | 3.2 → 1.5 → **4.1** | 0.7 → **3.1** | 3.1 → 0.3 → 2.6 |
+| `ageing` | 217 → 182 → 183 | 75 → 25 → 30 | 6.1 → 5.1 → 3.2 | 1.7 → 3.0 | 3.7 → 0.8 → 1.6 |
+| `ordinary` 203 | 96 → 96 | 6.0 → 7.5 | 0.44 → 0.57 | 0.34 → 0.48 | 0.08 → 0.09 |
+| 71688 | 84 → 84 | 7.0 → 7.5 | 0.52 → 0.56 | 0.46 → 0.61 | 0.08 → 0.09 |
+| 40710 | 98 → 96 | 9.8 → 9.9 | 0.76 → 0.78 | 0.65 → 0.84 | 0.11 → 0.13 |
+
+The `ordinary` rows are before → after, at scale 0.008 after 100 epochs. Small scales add bytes of headers.
+
+- **`new-hub` and `twins` are cured.** The shards place 31M and 3M vertices an epoch, where they placed 717M and 15M.
+- **`hub-loss` and `ageing` pay a steady price for a bound on a rare stall.** The stall comes when a local giant loses
+  its root. It did not come in these runs. At scale 0.006, seeds 2 and 3 of `hub-loss`
+  stalled for 3.1 and 14 s without bounds, and seeds 1 and 2 for 1.9 and 1.5 with them. We did not see the 13 s of
+  `ageing` again, on three seeds, so we cannot show that it is cured.
+- **`nested` is still slower than segments,** by a quarter on the busiest shard and nearly twice in its worst epoch. So
+  is the busiest shard of `hub-loss`, by a quarter. Both are within the noise of these runs, and neither is a pass.
+- **`shuffle` only equals segments, and that flatters it.** A rank of segments can use four cores, and the top cannot.
+  By that measure the top is also the slower on `nested`, `hub-loss`, `ageing`, `join` (4.7 s), `tree` (1.6) and
+  `critical` (1.2). We did not spread the top.
+- **`ordinary` keeps its bytes, and its CPU rises by 1 to 26%.** The top places a third more vertices.
+- **`late-graph` puts a whole new graph on one shard,** and takes 34 s after the close. It needs a real load.
+
+All CPU fell on `caterpillar` (32 → 10 s), `clusters` (18 → 4), `tree` (27 → 11) and `path-storm` (49 → 31), though
+those pairs did not run side by side.
+
+The limits shrink with the scale, so the number of large trees does not. That overstates the top's work on their pairs.
+
+| Option | Result |
+|---|---|
+| Full at 1M, 4M, 16M or 64M, on `hub-loss` at scale 0.006 | One rank placed at most 6M, 13M, 20M and 108M vertices in an epoch. Bytes were 177, 140, 126 and 123, and the top took 5.3, 2.1, 1.7 and 1.6 s. |
+| Bounds on the shards alone | The top then relabelled its own giant: on `nested` it placed 7.6M vertices an epoch against 0.5M. One `ordinary` epoch took 1.4 s. |
+| Rule 4 alone, on `shuffle` | The top placed 50M vertices an epoch, against 428M. |
+| Without rule 5 | Edges took 107 bytes a change on `hub-loss`, against 29. |
+| Lost vertices go to any neighbour, and not first to their old tree | Ghosts' labels took 95 bytes a change on `hub-loss`, against 55. |
+| A floor on the ids of each 256 vertices, in place of rule 6 | With many trees it was a third of the CPU on `ageing`: 55 s against 29. |
+| 15, 64 or 250 shards, on seed 203 | 96, 105 and 113 bytes, and 5.8M, 8.1M and 10.8M open trees at the top |
+| Hubs from 512 links, and not 32, with 64 shards | On `payments`, 0.23M hubs for 4M, 1.0M open trees for 4.9M, and 76 bytes for 69. On `ordinary`, 116 bytes for 114. |
+
+The random test found one bug in these rules, which no shape had shown. A tree whose last seam went in the same repair
+as its neighbour was merged stayed in the upper forest, and was missing from the digest.
 
 ## What we tried on the way
 
@@ -140,29 +206,17 @@ We inferred two causes of the cliffs, and removed neither.
 
 ## The verdict
 
-**Ghosts win on ordinary graphs, by a margin that tuning is unlikely to close. They cannot replace segments yet,**
-because several awkward shapes become far more than a fifth slower. The sizes of these steps are guesses.
+**Ghosts win on ordinary graphs, by a margin that tuning is unlikely to close.** With bounded trees, no shape that we
+compared is more than about twice as slow as a rank of segments, but the top is the limit on many.
+[The plan to ship them](shipping-ghosts.md) replaces segments, and lists what is not known.
 
-| To ship | What it takes | Weeks |
-|---|---|--:|
-| No cliffs | Cap a local tree's size, and give the top the links between full trees. Spread the top over four cores, or let segments solve it when it is large. | 3 |
-| A timely dataflow | Three turns: moves, apply and top. The rows' races were argued for any order between senders, but run only in lock step. | 2 |
-| A load | Today's loader, with the list of hubs | 1 |
-| Hubs that cool | None is ever dropped. Every shard lists them all, which is 3M on `payments`. | 1 |
-| History, feed and paths | Log each account's old tree and each label's old ring. A hub's links lie on every shard, so its degree, the hub limit and a path through it must ask them all. | 4 |
-| Undo and redo | State is a few flat arrays. Log the rows that each shard applied, and rebuild the forests and the top from the links. | 2 |
-| Flags and kinds | They are more sums beside a tree's totals. Alerts need the top to tell shards which labels changed ring, which is one more hop. | 2 |
-| Stored state | Read the links of format 18 and load them. Its history would need the old reader until it expired. | 1 |
-
-**Segments could take these over one at a time,** in this order. We did not measure any of them alone.
+**Segments could instead take these over one at a time,** in this order. The plan estimates each.
 
 1. Create a new account at its neighbour's home, and send pairs of new accounts to one place. Free a directory entry
    only if no row has looked it up in this epoch, which needs no quiet phase.
 2. Store a hub's link only at the other end. That would replace hot accounts, deputies, ranges and chain links.
 3. Keep the coordinator's edges from epoch to epoch, as counts for pairs of segments. Only then does it pay to compact
    once in 20 epochs.
-
-With all three, segments would be this design with bounded blocks, which is also the first step above.
 
 ## Repeating this
 
@@ -173,5 +227,6 @@ git apply experiments/fresh-rings/count-segments.patch && cargo build --release 
 experiments/fresh-rings/race.py segments target/release/tidewater-sim --scale 0.03 ordinary:203
 ```
 
-All 39 shapes gave the oracle's digests at small scales, with moves and without. The crate's one test checks random
-graphs with sums below zero.
+All 39 shapes gave the oracle's digests at small scales, with bounds and without. `--small 4294967295` and
+`--top-small 4294967295` lift the bounds. The crate's one test checks random graphs with sums below zero, under random
+bounds.
