@@ -151,7 +151,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [fewer-hops](fewer-hops.md) | Judge a set as soon as its boundary is zero, and send short cuts round the distributed union-find. An ordinary epoch takes 4 to 7 hops and one wait, where it took up to 21 and two, but real machines show no gain yet. |
 | [first-version](first-version.md) | Start with the smallest id as the label. Renaming the giant ring took seconds. |
 | [freeing-text-ids](freeing-text-ids.md) | A code is released by the input alone, and its text is dropped later, when no read can name it. |
-| [fresh-rings](fresh-rings.md) | A design from a blank page does an ordinary change with a sixth of the CPU and a quarter of the bytes. It has cliffs, so it stays an experiment. |
+| [fresh-rings](fresh-rings.md) | A design from a blank page does an ordinary change with a sixth of the CPU and a quarter of the bytes. Bounded trees remove its stalls on most awkward shapes, but its top is still one thread. |
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
 | [keyed-rows](keyed-rows.md) | A key's greatest version wins, so repeats are harmless, for about 240 bytes more a link. |
 | [labels](labels.md) | Send one worker six bytes for each probed edge, so that an ordinary epoch is solved in four hops. |
@@ -167,6 +167,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [rings-tail](rings-tail.md) | Dissolve a ring in three hops, send a loss straight to one piece, and hurry deep losses after the close. |
 | [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |
 | [segments](segments.md) | Solve a small graph of connected groups, so that an epoch's cost follows its changes. It replaced the ranked trees, though ordinary days are slower. |
+| [shipping-ghosts](shipping-ghosts.md) | Build the design as a new crate behind nearly the same interface, in six packages, and swap it in with one commit. This is a plan, and none of it is built. |
 | [stages-around-the-rings](stages-around-the-rings.md) | Changes go straight to the rings, and an optional stage corrects the sums of the pairs that are sighted or may not connect. |
 | [working-ahead](working-ahead.md) | The stages guess what only the close can tell, and put it right afterwards. |
 
@@ -197,6 +198,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [black-box-checker](black-box-checker.md) | Check the promises from the documents alone, by recording first and judging later. |
 | [bugs-found-by-review](bugs-found-by-review.md) | Read what the simulator does not run. Two of the bugs found there lost acknowledged data. |
 | [bugs-found-by-the-simulator](bugs-found-by-the-simulator.md) | Every bug that the cluster simulator found. Most needed a machine that was half there. |
+| [cheaper-replicas-on-machines](cheaper-replicas-on-machines.md) | What `ordinary` graphs cost on 16 real machines and more, as the job and its checkpoints became cheaper. |
 | [check-of-increments-and-reads](check-of-increments-and-reads.md) | Attempts to break the seventeen fixes from outside found five bugs, which are now fixed. Thirteen runs of the audit, with 128 faults, found no loss and no wrong answer. The last two ran on ad53ca42. The check used only the documents and the programs, without the source. |
 | [checker-runs](checker-runs.md) | Not a decision: every run of that checker, with its commit, its seed and its faults. |
 | [checking-progress](checking-progress.md) | Hold every frontier against the truth, and plant bugs to test the test. |

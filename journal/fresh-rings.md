@@ -129,8 +129,8 @@ The figures above are from before these rules.
    giants join or part. The sweep merges a tree into a larger neighbour with a chance of `64 / size`, unless it has a
    sixteenth of the next limit.
 2. **A tree is *full* at 4M vertices and links.** It then takes in only leaves, small trees and what it has just lost.
-   So the bound is soft: a tree can still grow by small steps, and a star stays whole. A large hub is always left to be a
-   root.
+   So the bound is soft: a tree can still grow by small steps, and a star stays whole. A large hub is always left to be
+   a root.
 3. **The top has the same two forests,** and its trees are full at 0.5M.
 4. **The top repairs before the close only when that pays:** once it has heard a message for every two vertices that
    its last repair placed.

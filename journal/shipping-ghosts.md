@@ -162,8 +162,8 @@ owner of `key_of(pair)`. A muted account's home passes the news to `ghosts_of`, 
 account's ends on each worker.
 
 **The watch stage** keeps its flags, kinds and alerts, which are sums over parts. `segment_of` gives an account's part,
-and `smallest` reads the trees' heaps of smallest ids. Unused ids ask `has_ends`. No alert may depend on the layout even now, since
-replicas differ in it.
+and `smallest` reads the trees' heaps of smallest ids. Unused ids ask `has_ends`. No alert may depend on the layout even
+now, since replicas differ in it.
 
 ## Loads, and format 18
 
@@ -218,17 +218,17 @@ C is the critical path, and F is the largest. A seventh developer should take F'
 The worst comes first.
 
 1. **The top is one thread,** and on the path after every close. It took 0.14 to 0.32 s an epoch with 15 shards, and
-   bounded trees add a third. With 64 shards
-   it had 1.4 times the open trees, and with 250 it had 1.9 times. Verdicts, columns and a full-size graph add to that,
-   and none was measured. It may not keep up at scale 1, and will not at five times the rate. So measure it first, in step 3. The first remedy is to let
-   a tree with one edge to a giant report to its neighbour's shard, and the second is fewer, larger shards.
+   bounded trees add a third. With 64 shards it had 1.4 times the open trees, and with 250 it had 1.9 times. Verdicts,
+   columns and a full-size graph add to that, and none was measured. It may not keep up at scale 1, and will not at five
+   times the rate. So measure it first, in step 3. The first remedy is to let a tree with one edge to a giant report to
+   its neighbour's shard, and the second is fewer, larger shards.
 2. **Some awkward shapes will be over a fifth slower.** They are `nested`, `hub-loss`, and perhaps
-   [others that fill the top](fresh-rings.md#bounded-trees). A tree's bound is soft, and one that has grown by small steps
-   can stall a shard once. Have the sweep cut such trees up.
+   [others that fill the top](fresh-rings.md#bounded-trees). A tree's bound is soft, and one that has grown by small
+   steps can stall a shard once. Have the sweep cut such trees up.
 3. **Rows have raced only in lock step.** An early repair of the top may also see a removal before the addition that
    makes up for it. That costs only time, but we do not know how much.
-4. **The memory forecast** is priced for blocks, in some 1,300 lines of `fraud/src/reserve`. A link takes 50 to 140 bytes
-   here, and columns never shrink. Undo logs must fit the budget that `with_lasting_undo` has now.
+4. **The memory forecast** is priced for blocks, in some 1,300 lines of `fraud/src/reserve`. A link takes 50 to 140
+   bytes here, and columns never shrink. Undo logs must fit the budget that `with_lasting_undo` has now.
 5. **An increment may take 150 to 250 bytes a change** before packing, since repairs write about four vertices for each.
    That is no better than today's 255.
 6. **A conversion at scale 1** may take a minute, and holds both graphs. A fault before the first new checkpoint repeats
