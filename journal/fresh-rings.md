@@ -176,6 +176,7 @@ The limits shrink with the scale, so the number of large trees does not. That ov
 |---|---|
 | Full at 1M, 4M, 16M or 64M, on `hub-loss` at scale 0.006 | One rank placed at most 6M, 13M, 20M and 108M vertices in an epoch. Bytes were 177, 140, 126 and 123, and the top took 5.3, 2.1, 1.7 and 1.6 s. |
 | Bounds on the shards alone | The top then relabelled its own giant: on `nested` it placed 7.6M vertices an epoch against 0.5M. One `ordinary` epoch took 1.4 s. |
+| The top's trees full at 4M, like the shards' | On seeds 203 and 40710 the top placed no more than without bounds. But on 71688 it relabelled up to 3M vertices in an epoch, where no rank placed over 1M. We kept 0.5M. |
 | Rule 4 alone, on `shuffle` | The top placed 50M vertices an epoch, against 428M. |
 | Without rule 5 | Edges took 107 bytes a change on `hub-loss`, against 29. |
 | Lost vertices go to any neighbour, and not first to their old tree | Ghosts' labels took 95 bytes a change on `hub-loss`, against 55. |
