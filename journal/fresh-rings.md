@@ -155,10 +155,10 @@ times may be off by half. Segments are those of the table above. Every digest wa
 The `ordinary` rows are before → after, at scale 0.008 after 100 epochs. Small scales add bytes of headers.
 
 - **`new-hub` and `twins` are cured.** The shards place 31M and 3M vertices an epoch, where they placed 717M and 15M.
-- **`hub-loss` and `ageing` pay a steady price for a bound on a rare stall.** The stall comes when a local giant loses
-  its root. It did not come in these runs. At scale 0.006, seeds 2 and 3 of `hub-loss`
-  stalled for 3.1 and 14 s without bounds, and seeds 1 and 2 for 1.9 and 1.5 with them. We did not see the 13 s of
-  `ageing` again, on three seeds, so we cannot show that it is cured.
+- **`hub-loss` and `ageing` pay a steady price for a bound on a rare stall.** We infer that it comes when a local giant
+  loses its root. It did not come in these runs. At scale 0.006, seeds 2 and 3 of `hub-loss` stalled for 3.1 and 14 s
+  without bounds, and seeds 1 and 2 for 1.9 and 1.5 with them. We did not see the 13 s of `ageing` again, on three
+  seeds, so we cannot show that it is cured.
 - **`nested` is still slower than segments,** by a quarter on the busiest shard and nearly twice in its worst epoch. So
   is the busiest shard of `hub-loss`, by a quarter. Both are within the noise of these runs, and neither is a pass.
 - **`shuffle` only equals segments, and that flatters it.** A rank of segments can use four cores, and the top cannot.

@@ -9,7 +9,8 @@ checkpoints, so all that is said of those here is argued from today's code.
 ## Replace, and do not evolve
 
 The first column is [a profile of segments](changes-beside-compaction.md) on an `ordinary` graph, in µs a change, on a
-busy machine. Ghosts took 3.5 to 5 on as busy a machine, at a smaller scale. The others are **estimates** of what each step would take off.
+busy machine. Ghosts took 3.5 to 5 on as busy a machine, at a smaller scale. The others are **estimates** of what each
+step would take off.
 
 | Stage | Now | 1. Born beside a neighbour | 2. Hubs' links at one end | 3. Lasting edges, lazy moves | Left |
 |---|--:|--:|--:|--:|--:|
@@ -19,8 +20,9 @@ busy machine. Ghosts took 3.5 to 5 on as busy a machine, at a smaller scale. The
 | Exchange, and the rest | 1.8 | 0.1 | 0.2 | 0.4 | 1.1 |
 | **In all** | **16.2** | 1.6 | 1.5 | 5.1 | **8.0** |
 
-So evolving gives about half, of which step 3 is three fifths. Ghosts give about two thirds, once 1.5 is added for
-logs and verdicts. That margin alone is modest, and a busy machine blurs it. On a quiet one the bare designs were six times apart. The rest of the gap is storing each link twice, and searching at each cut.
+So evolving gives about half, of which step 3 is three fifths. Ghosts give about two thirds, once 1.5 is added for logs
+and verdicts. That margin alone is modest, and a busy machine blurs it. On a quiet one the bare designs were six times
+apart. Evolved segments would still store each link twice, and search at each cut.
 
 The steps are not small either. Step 1 breaks the rule that a segment has one origin, on which the digest, the feed and
 the stages rely. Step 3 needs each outer end to know its far segment, which changes blocks, their logs and their images,
