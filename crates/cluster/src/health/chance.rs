@@ -6,8 +6,9 @@
 
 use crate::protocol::Loss;
 
-/// The logarithm of the odds, beyond that number of ways, at which chance is ruled out.
-const MARGIN: f64 = 5.0;
+/// The logarithm of the odds, beyond that number of ways, at which chance is ruled out. Half of it allows
+/// for a link being judged anew in every round, and so having hundreds of chances to be unlucky.
+const MARGIN: f64 = 10.0;
 
 /// Packets that were sent, and how many of them were lost.
 #[derive(Clone, Copy, Default)]
