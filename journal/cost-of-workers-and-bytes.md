@@ -66,13 +66,13 @@ home.
 | `payments` | 9.6 → 6.6 | 61 → 56 |
 | `identity-skewed` | 8.0 → 6.2 | 66 → 62 |
 
-On five fresh seeds of `ordinary`, 8101 to 8105 at scale 0.05, every epoch had 2 barriers. The means were 16.3 to 19.0 hops, with
-1.6 to 4.1 MB to the busiest ranks and 26 to 44 MB to all.
+On five fresh seeds of `ordinary`, 8101 to 8105 at scale 0.05, every epoch had 2 barriers. The means were 16.3 to 19.0
+hops, with 1.6 to 4.1 MB to the busiest ranks and 26 to 44 MB to all.
 
 ## Not done
 
-**An almost empty epoch is no cheaper.** With 200 changes in each, the workers' threads had under a third of the CPU. The
-rest went to the ledger's log, the control thread and packets.
+**An almost empty epoch is no cheaper.** With 200 changes in each, the workers' threads had under a third of the CPU.
+The rest went to the ledger's log, the control thread and packets.
 
 **The edges still go to worker 0.** There are under twice as many as sets, so a layer of workers that dropped cycles
 would add a hop to save less than packing does. To send them before the close, a worker would have to take back each one

@@ -99,6 +99,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [adding-nodes-deletes-the-last-readable-copy](adding-nodes-deletes-the-last-readable-copy.md) | Adding nodes deleted the last readable copy |
 | [alerts-stop-silently-in-a-rolling-upgrade](alerts-stop-silently-in-a-rolling-upgrade.md) | The stream of alerts goes silent in a rolling upgrade |
 | [an-expired-event-stopped-the-connector](an-expired-event-stopped-the-connector.md) | An expired event stopped the connector within a statement |
+| [an-unlucky-link-passed-for-a-poor-one](an-unlucky-link-passed-for-a-poor-one.md) | An unlucky link passed for a poor one |
 | [an-upgrade-rewrites-a-final-alert](an-upgrade-rewrites-a-final-alert.md) | An upgrade from release b7f5093d rewrote a final alert |
 | [archive-began-without-its-store](archive-began-without-its-store.md) | Epochs were lost to an archive whose first backup could not be written |
 | [archive-filled-the-smallest-disk](archive-filled-the-smallest-disk.md) | An outage of the store filled the smallest disk |
