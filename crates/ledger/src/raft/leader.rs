@@ -42,6 +42,8 @@ const MOST_LISTENERS: u32 = 24;
 pub(super) struct Leader {
     pub term: u64,
     since: Duration,
+    /// Whether it won an [early election](super::patience), during which no request was refused.
+    pub is_early: bool,
     heartbeats_sent: u64,
     /// Until when each node counts as reachable, apart from the slack.
     leases: BTreeMap<NodeId, Duration>,
@@ -99,6 +101,7 @@ impl Leader {
         Self {
             term,
             since: now,
+            is_early: false,
             heartbeats_sent: 0,
             leases: presumed.iter().map(|node| (node, grace)).collect(),
             reachable: NodeSet::default(),
@@ -202,6 +205,18 @@ impl Leader {
         !membership.is_quorum(&self.reachable) && now > self.since + grace
     }
 
+    /// Whether a majority has voted for it or answered it `since` then.
+    pub fn has_heard_majority(
+        &self,
+        since: Duration,
+        membership: &Membership,
+        config: &Config,
+    ) -> bool {
+        let heard = self.leases.iter().filter(|it| *it.1 >= since + config.election_timeout);
+        self.since >= since
+            || membership.is_quorum(&heard.map(|it| *it.0).chain([config.node]).collect())
+    }
+
     pub fn heartbeat(
         &mut self,
         driver: &mut RaftDriver,
@@ -290,7 +305,8 @@ impl Leader {
         now: Duration,
     ) {
         let Some(timer) = self.epoch_timer.as_mut().filter(|_| !self.lacks_time) else { return };
-        age.into_iter().for_each(|age| timer.count_age(age, now));
+        let grace = if self.is_early { config.heartbeat } else { TICK };
+        age.into_iter().for_each(|age| timer.count_age(age, grace, now));
         if timer.fires(is_held || self.doubt.is_some(), now) {
             self.waiting.add(Command::CloseOpenEpoch, config, now);
         }
