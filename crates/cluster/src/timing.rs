@@ -43,8 +43,6 @@ pub(crate) struct Timings {
     /// The old leader, and any node that failed with it, had been silent for an election already when the
     /// new one took over.
     pub predecessor_silence: Duration,
-    /// The same after an early election, in which the old leader still counts as reachable.
-    pub early_predecessor_silence: Duration,
     /// How long another node must want a different leader before this one resigns.
     pub opposition: Duration,
     /// However busy the cluster is, a node that is silent for this long is gone.
@@ -70,7 +68,6 @@ impl Timings {
             stalled: failure_timeout / 5,
             complaints_clear: failure_timeout * 3 / 4,
             predecessor_silence: failure_timeout * 2 / 3,
-            early_predecessor_silence: failure_timeout / 5,
             opposition: failure_timeout / 2,
             longest_failure_timeout: failure_timeout * 4,
             left_out: failure_timeout * 2,

@@ -71,10 +71,10 @@ impl FailureDetector {
         let mut detector =
             FailureDetector { entries, ticked_at: cx.now, timeout, baseline, burdens, speeds };
         detector.enrol_new_nodes(cx);
-        let election = match predecessor.is_some_and(|it| cx.ledger.reaches(it)) {
-            true => cx.timings.early_predecessor_silence,
-            false => cx.timings.predecessor_silence,
-        };
+        // An early election, after which the old leader still counts as reachable, saves about one timeout.
+        let is_early = predecessor.is_some_and(|it| cx.ledger.reaches(it));
+        let saved = cx.config.ledger.election_timeout * u32::from(is_early);
+        let election = cx.timings.predecessor_silence.saturating_sub(saved);
         // Nodes may have ended along with it. Without a predecessor, they may only be starting.
         for (node, entry) in cx.ids().zip(&mut detector.entries).filter(|_| predecessor.is_some()) {
             entry.has_refused =
