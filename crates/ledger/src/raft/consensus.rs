@@ -286,13 +286,19 @@ impl Consensus {
             && self.patience.has_ended(self.extra_patience(), &self.config, now)
     }
 
-    /// Whether a follower has run out of patience, or a leader has heard no majority for as long.
+    /// Whether a follower has run out of patience, or it or its leader has heard no majority for as long.
     pub fn is_out_of_touch(&self, now: Duration) -> bool {
-        let Some(leader) = &self.leading else { return self.is_impatient(now) };
-        let patience = self.patience.length(self.slack() + self.backoff(), &self.config);
-        patience.is_some_and(|it| {
-            !leader.has_heard_majority(now.saturating_sub(it), &self.membership, &self.config)
-        })
+        self.is_impatient(now)
+            || self.following.is_leader_out_of_touch(self.term(), now)
+            || self.minority_heard(now).is_some()
+    }
+
+    /// The nodes that a leader has heard within a follower's patience, if those are no majority.
+    fn minority_heard(&self, now: Duration) -> Option<NodeSet> {
+        let patience = self.patience.length(self.slack() + self.backoff(), &self.config)?;
+        let heard =
+            self.leading.as_ref()?.heard_since(now.saturating_sub(patience), &self.config)?;
+        (!self.membership.is_quorum(&heard)).then_some(heard)
     }
 
     /// When it is to stand in an early election, if at all.
@@ -564,6 +570,10 @@ impl Consensus {
                 }
                 false
             }
+            Kind::OutOfTouch => {
+                self.following.note_out_of_touch(term, &self.config, now);
+                false
+            }
             Kind::Contradicted => {
                 if self.leading.as_ref().is_some_and(|leader| leader.term == term) {
                     out.quarantine(GONE_BACK);
@@ -751,6 +761,10 @@ impl Consensus {
         }
         self.reader.on_heartbeat(now, out);
         self.patience.on_heartbeat(&self.config, now);
+        let minority = self.minority_heard(now).filter(|_| out.format >= 19).unwrap_or_default();
+        for follower in minority.iter().filter(|&it| it != self.config.node) {
+            out.send(follower, RaftMessage { term: self.term(), kind: Kind::OutOfTouch });
+        }
         let backoff = self.backoff();
         let Some(leader) = &mut self.leading else { return };
         leader.heartbeat(&mut self.driver, &self.membership, &self.config, now, out);

@@ -13,6 +13,8 @@ pub(super) struct Following {
     heard_at: Duration,
     until: Duration,
     welcome_by: Duration,
+    /// The term whose leader last said that it hears no majority, and until when that is believed.
+    out_of_touch: (u64, Duration),
     /// That leader's highest heartbeat serial, and the furthest index that it has sent, in that term.
     serial: u64,
     index: u64,
@@ -35,6 +37,15 @@ impl Following {
     /// For a leader that others have replaced: it is about to hear from its successor.
     pub fn await_successor(&mut self, config: &Config, now: Duration) {
         self.welcome_by = now + WELCOME_HEARTBEATS * config.heartbeat;
+    }
+
+    /// A leader says this with each heartbeat, for as long as it holds.
+    pub fn note_out_of_touch(&mut self, term: u64, config: &Config, now: Duration) {
+        self.out_of_touch = self.out_of_touch.max((term, now + 2 * config.heartbeat));
+    }
+
+    pub fn is_leader_out_of_touch(&self, term: u64, now: Duration) -> bool {
+        self.out_of_touch.0 == term && now < self.out_of_touch.1
     }
 
     pub fn is_led(&self, now: Duration) -> bool {

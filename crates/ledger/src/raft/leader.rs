@@ -205,16 +205,10 @@ impl Leader {
         !membership.is_quorum(&self.reachable) && now > self.since + grace
     }
 
-    /// Whether a majority has voted for it or answered it `since` then.
-    pub fn has_heard_majority(
-        &self,
-        since: Duration,
-        membership: &Membership,
-        config: &Config,
-    ) -> bool {
+    /// This node and those that have answered it `since` then, if it was in office by then.
+    pub fn heard_since(&self, since: Duration, config: &Config) -> Option<NodeSet> {
         let heard = self.leases.iter().filter(|it| *it.1 >= since + config.election_timeout);
-        self.since >= since
-            || membership.is_quorum(&heard.map(|it| *it.0).chain([config.node]).collect())
+        (self.since < since).then(|| heard.map(|it| *it.0).chain([config.node]).collect())
     }
 
     pub fn heartbeat(

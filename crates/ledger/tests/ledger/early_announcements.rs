@@ -72,7 +72,9 @@ fn a_digest_that_is_logged_just_after_its_epoch_is_given_up_is_never_announced()
     let new = NewBuild { build: Build(7), gives_equal_answers: false, give_up: Some(Epoch(0)) };
     world.ask(leader, |it, now| it.take_build_step(BuildStep::Request { new, resumes: 0 }, now));
     let asked = world.ask(leader, record);
-    world.run_until("an answer", |world| !world.owes(&asked) || !early_digests(world, leader).is_empty());
+    world.run_until("an answer", |world| {
+        !world.owes(&asked) || !early_digests(world, leader).is_empty()
+    });
     assert_eq!(world.answers.get(&asked), Some(&Err(Failure::Superseded)));
 }
 
