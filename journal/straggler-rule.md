@@ -89,6 +89,17 @@ storm is recovery. Recovery after the storm is as quick: p50 / p99 of 7.1 / 17.9
 over 300. With `--starved`, a machine that claims to lose 70% of its processor time is relieved in 17% of runs, against
 5%, since it is charged for stalls that other faults cause.
 
+## Beside a replica that is on time
+
+Such a replica's straggler was charged only for being a whole period behind, and had to run up the cost of a restore and
+a replay. So a member that made every epoch take 900 ms kept its workers for good, and the race between replicas was
+lost. But that move costs clients nothing. The member now goes once its replica has missed the target in three epochs
+that another had on time. It must still stand out by a signal, and all the guards above still hold. It stays if its
+replica would have to stop without it, since a slow standby is better than none.
+
+In the stories' world, a starved member of eight nodes goes after three or four epochs. We have not run this on real
+machines.
+
 ## What is not known
 
 **This has not run on 128 machines.** Nor has a real slow link been relieved by it: the machine that we had could not
