@@ -80,7 +80,13 @@ Six failed, and none had a wrong answer.
 
 ## On local nodes
 
-LOCAL
+[The performance page](../docs/performance.md#losing-a-machine-or-a-zone) has ten runs of each fault. **Three of the 100
+missed 1 s.** The two long ones were each the first fault of a round, three epochs after the load. The logs of one show
+an early election, and no node that refused requests. We suspect that the frozen node had the only replica that had
+finished the load, but did not confirm that.
+
+A first attempt ran four clusters at once, at no raised priority, while the machine's load was three times its cores.
+Ten of its 22 faults cost over 1 s, and the worst 5.1 s. The loss of a follower was then as slow as that of the leader.
 
 ## What remains
 

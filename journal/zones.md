@@ -60,6 +60,14 @@ The planner stops the surplus replicas one at a time, even the last that runs. A
 that its node has seen. Counting only the replicas that are wanted, that number could fall, and the leader would take
 every node for stuck until the next close. So it counts every place that has ever been used.
 
+## The default layouts are unchanged
+
+We meant to choose among 3 to 7 replicas on 128 machines, with
+`sim latency --machines 128 --slowdown 2 --noisy --shape ordinary --epochs 12 --weight 1024`. Two replicas of 512
+workers took 2.4 s at the median, and three of 168 took 5.0 s, with one seed each. Both fell behind, and nine tenths of
+the time was applying. While the job is that dear, smaller replicas only lose, so we ran no more. Repeat this once the
+job is cheaper. `init` still gives three hosts 12 workers, with which they cannot grow to 128.
+
 ## One topology
 
 Behaviour changed at 16, 24, 32, 48, 128 and 200 nodes, by constants in four crates. `Topology` now names each decision
