@@ -15,6 +15,7 @@ use crate::dormant_ends::DormantEnds;
 use crate::flagged_rings;
 use crate::inputs::{Fact, Says, remove_each, take_withdrawn};
 use crate::names::Registrar;
+use crate::packing::packing;
 use crate::reserve::SharedExposure;
 use crate::tables::{FLAGGED, FLAGGED_RINGS, KINDS, KindCounts};
 
@@ -59,7 +60,8 @@ impl Watch {
             store,
             tells_news_in: Box::new(scope.has_format(FLAG_NEWS_SINCE_FORMAT)),
             exposure,
-            kinds: (kinds > 0).then(|| RingSums::new(KINDS.open(scope, retention), kinds)),
+            kinds: (kinds > 0)
+                .then(|| RingSums::new(KINDS.open_packed(scope, retention, packing()), kinds)),
             holder: Holder::new(scope.hasher()),
             keeper: Keeper::default(),
             round: 0,
@@ -93,7 +95,8 @@ impl Stage for Watch {
         (self.holder, self.keeper) = (Holder::new(self.hasher), Keeper::default());
         self.flagged.expire();
         self.flagged_rings.expire();
-        let released = || self.unused.as_ref().map_or(0, |it| it.released_bytes(epoch));
+        let released =
+            || self.unused.as_ref().map(|it| it.released_bytes(epoch)).unwrap_or_default();
         let given_way = self.store.expire(released);
         self.kinds.iter().for_each(|it| it.table.expire());
         self.unused.iter_mut().for_each(|it| it.begin_epoch(epoch, given_way));
