@@ -60,7 +60,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [checkpoints](checkpoints.md) | Save the whole state after every 1.5 s of work, in the quiet part of each second. |
 | [checkups](checkups.md) | A minority that fails one small test loses its workers, whatever the load. |
 | [cluster-modules](cluster-modules.md) | Sort the cluster crate by responsibility, and keep three kinds of relay. |
-| [early-elections](early-elections.md) | Followers that measure their leader's gaps can replace it in 0.4 s, with no more needless elections than today. That is a patch, and not yet in the product. |
+| [early-elections](early-elections.md) | Followers that measure their leader's gaps replace it in 0.4 s, and nodes tell clients when they may have been cut off. That is a patch, and not yet in the product, since one fault seed fails with it. |
 | [finding-damage](finding-damage.md) | Keep a copy of the log's latest write, watch the files' fingerprints, and doubt every fragment at the first sign of damage. |
 | [flow-control](flow-control.md) | Pace senders by what receivers have finished, probe behind the data, and give up only what has stalled. |
 | [forming](forming.md) | Form a cluster only on command. Lifting the limit on growth then uncovered two forks that it had hidden. |
@@ -197,6 +197,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [black-box-checker](black-box-checker.md) | Check the promises from the documents alone, by recording first and judging later. |
 | [bugs-found-by-review](bugs-found-by-review.md) | Read what the simulator does not run. Two of the bugs found there lost acknowledged data. |
 | [bugs-found-by-the-simulator](bugs-found-by-the-simulator.md) | Every bug that the cluster simulator found. Most needed a machine that was half there. |
+| [cheaper-replicas-on-machines](cheaper-replicas-on-machines.md) | What `ordinary` graphs cost on 16 real machines and more, as the job and its checkpoints became cheaper. |
 | [check-of-increments-and-reads](check-of-increments-and-reads.md) | Attempts to break the seventeen fixes from outside found five bugs, which are now fixed. Thirteen runs of the audit, with 128 faults, found no loss and no wrong answer. The last two ran on ad53ca42. The check used only the documents and the programs, without the source. |
 | [checker-runs](checker-runs.md) | Not a decision: every run of that checker, with its commit, its seed and its faults. |
 | [checking-progress](checking-progress.md) | Hold every frontier against the truth, and plant bugs to test the test. |

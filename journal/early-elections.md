@@ -1,12 +1,12 @@
 # A quick change of leader
 
-**Durability and recovery.** Followers measure their leader's gaps, and replace it in 0.4 s, with no more needless
-elections than before. Nodes tell clients when they may have been cut off.
+**Durability and recovery.** Followers that measure their leader's gaps replace it in 0.4 s, and nodes tell clients when
+they may have been cut off. That is a patch, and not yet in the product, since one fault seed fails with it.
 
 ## The problem
 
-With a replica in each [zone](zones.md), only the loss of the leader still stopped a cluster. Its followers waited for a
-second, and then up to another for their turn. Requests were refused meanwhile, and on a timer the next close waited a
+With a replica in each [zone](zones.md), only the loss of the leader still stops a cluster. Its followers wait for a
+second, and then up to another for their turn. Requests are refused meanwhile, and on a timer the next close waits a
 second more.
 
 ## The options
@@ -15,12 +15,12 @@ second more.
 |---|---|
 | Divide the heartbeat and the election timeout by four | It took 0.3 to 0.4 s on local nodes. But some thirty other waits are multiples of those two, and a machine that stalls for 250 ms would lose its office. |
 | Pre-votes | We have them. They stop one follower from deposing a leader, but not a leader's own stall from doing so. |
-| **Patience that follows measured gaps** | Chosen: [`raft/patience.rs`](../crates/ledger/src/raft/patience.rs). |
+| **Patience that follows measured gaps** | `experiments/early-elections.patch` |
 
-A follower waits 300 ms, and three times the most by which a heartbeat has lately been late. It counts its own late
-heartbeats too, and excuses its own pauses. Once a majority has run out of patience, it elects another leader. The
-ordinary timer runs on beside that, so a failed attempt costs nothing. Until the ordinary timeout, nodes take requests
-and count the old leader as reachable, so clients see only a delay.
+In the patch, a follower waits 300 ms, and three times the most by which a heartbeat has lately been late. It counts its
+own late heartbeats too, and excuses its own pauses. Once a majority has run out of patience, it elects another leader.
+The ordinary timer runs on beside that, so a failed attempt costs nothing. Until the ordinary timeout, nodes take
+requests and count the old leader as reachable, so clients see only a delay.
 
 ## In the simulator
 
@@ -65,7 +65,7 @@ leader now tells them. The client's pauses between probes also grow by half, whe
 
 ## What the stories showed
 
-Six failed, and none had a wrong answer.
+Six failed, and none had a wrong answer. The patch has these cures, and they pass with it.
 
 - **Three in `guesses.rs`** keep four nodes of seven from hearing the leader for half a second. Those now elected
   another before the story had begun. They no longer hear each other either, until the leader is killed.
@@ -80,7 +80,24 @@ Six failed, and none had a wrong answer.
 
 ## On local nodes
 
-[The performance page](../docs/performance.md#losing-a-machine-or-a-zone) has ten runs of each fault. **Three of the 100
+`scripts/outages.py --scale 0.001` freezes or cuts off the victims for 4 s, just before a close, and brings them back.
+There are three zones, 2 ms apart, with a replica in each. Both clusters ran at once on four cores of a busy machine, at
+a raised priority, with the `quick` build and their data in memory. Each row has ten runs, and every digest was right.
+
+| Nodes | Victims | Fault | A run's slowest epoch: median / worst, ms | Worst look-up, ms | Within 1 s |
+|--:|---|---|--:|--:|--:|
+| 3 | A machine | Frozen | 91 / **5,160** | **5,111** | 9 |
+| | | Cut off | 131 / 199 | 102 | 10 |
+| | The leader | Frozen | 435 / **3,184** | **3,191** | 9 |
+| | | Cut off | 445 / 901 | 753 | 10 |
+| 9 | A machine | Frozen | 213 / 565 | 380 | 10 |
+| | | Cut off | 249 / 400 | 334 | 10 |
+| | The leader | Frozen | 474 / 591 | 531 | 10 |
+| | | Cut off | 515 / **1,066** | 847 | 9 |
+| | The leader's zone | Frozen | 446 / 659 | 475 | 10 |
+| | | Cut off | 534 / 887 | 624 | 10 |
+
+**Three of the 100
 missed 1 s.** The two long ones were each the first fault of a round, three epochs after the load. The logs of one show
 an early election, and no node that refused requests. We suspect that the frozen node had the only replica that had
 finished the load, but did not confirm that.
@@ -90,5 +107,13 @@ Ten of its 22 faults cost over 1 s, and the worst 5.1 s. The loss of a follower 
 
 ## What remains
 
+- **`cargo xtask sim cluster --lossy --seed 10` misses promise 5 with the patch.** Four sound nodes of seven, beside
+  three lossy ones, go through five terms and three generations in 30 s. We have not found whether early elections cause
+  that, or only deal the seed afresh. It resembles [an open bug](bugs/lossy-node-won-an-election.md).
+- `every_promise_holds_while_two_builds_run_side_by_side` breaks no promise, but no longer has a rollout back.
+- Only 30 of the cluster simulator's 84 tests were run, and none of its latency tests. The ledger's tests and all
+  stories ran before the last three changes, and the 167 stories nearest to those afterwards. The new test of the client
+  has not been run.
+- The two changed setups of stories need an independent check.
 - The Python client waits 2 s for a silent node, and 3 s for a silent stream. It does not heed the header.
 - Clusters of over 128 nodes are left out, since a pre-vote there takes hundreds of new connections.

@@ -266,8 +266,8 @@ impl Failover<'_> {
         let usual = self.nodes.budget.usual_wait().map(|it| 2 * it).or(untimed).unwrap_or_default();
         // When many nodes are silent, the whole cluster may be. Do not flood it with copies.
         let restraint = unanswered.min(6).pow(2) as u32;
-        let first = (self.nodes.quiet / 2 * restraint).max(usual.min(LONGEST_PROBE_PAUSE));
-        let (mut pause, mut answered_for) = (first, Duration::ZERO);
+        let mut pause = (self.nodes.quiet / 2 * restraint).max(usual.min(LONGEST_PROBE_PAUSE));
+        let mut answered_for = Duration::ZERO;
         let began = Instant::now();
         loop {
             let paused_at = Instant::now();
@@ -288,9 +288,7 @@ impl Failover<'_> {
                 Probed::Silent if *advanced_at < Some(probed_at) && !is_busy() => return,
                 _ => {}
             }
-            // A node takes a moment to find that it is out of touch, and should be asked soon after.
-            answered_for = began.elapsed();
-            pause = (answered_for / 2).max(first).min(LONGEST_PROBE_PAUSE);
+            (pause, answered_for) = ((pause * 2).min(LONGEST_PROBE_PAUSE), began.elapsed());
         }
     }
 

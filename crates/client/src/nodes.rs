@@ -23,8 +23,6 @@ const NAME_HEADER: &str = "tidewater-name";
 pub(crate) const BUSY_HEADER: &str = "tidewater-busy";
 /// On any reply: the node is short of processor time.
 pub(crate) const SLOW_HEADER: &str = "tidewater-slow";
-/// On a probe's reply: the node may have just been cut off from the rest.
-const OUT_OF_TOUCH_HEADER: &str = "tidewater-out-of-touch";
 /// How many nodes are probed together. With half of them gone, all these seldom are.
 const SCOUTED: usize = 8;
 
@@ -84,7 +82,7 @@ pub(crate) struct Nodes {
 
 /// What a node says to a probe.
 pub(crate) enum Probed {
-    /// Nothing in time, or that it is not serving or is out of touch.
+    /// Nothing in time, or that it is not serving.
     Silent,
     Idle,
     Busy,
@@ -215,7 +213,6 @@ impl Nodes {
         let reply = self.request(node, Method::GET, "/servingz").timeout(timeout).send().await;
         match reply.ok().filter(|reply| reply.status().is_success()) {
             None => Probed::Silent,
-            Some(reply) if reply.headers().contains_key(OUT_OF_TOUCH_HEADER) => Probed::Silent,
             Some(reply) if reply.headers().contains_key(BUSY_HEADER) => {
                 *self.busy_at(node) = Some(Instant::now());
                 Probed::Busy

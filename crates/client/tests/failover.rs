@@ -203,15 +203,6 @@ async fn a_busy_node_is_waited_for_and_not_sent_the_batch_twice() {
 }
 
 #[tokio::test]
-async fn a_node_that_is_out_of_touch_is_not_waited_for_though_it_is_busy() {
-    let probed = get(async || [("tidewater-busy", "true"), ("tidewater-out-of-touch", "true")]);
-    let cut_off = Router::new().route("/servingz", probed).fallback(std::future::pending::<()>);
-    let nodes = [serve(cut_off).await, acknowledging().await];
-    let sent = tokio::time::timeout(Duration::from_secs(8), send_to(nodes)).await;
-    assert_eq!(sent.unwrap().unwrap(), 4);
-}
-
-#[tokio::test]
 async fn a_batch_that_is_far_later_than_usual_goes_to_a_second_node() {
     let puts = Arc::new(AtomicUsize::new(0));
     let stalling = async move || {

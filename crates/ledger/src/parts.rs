@@ -452,7 +452,7 @@ impl Parts {
             Availability::CatchingUp
         } else if self.leader().is_none() && self.consensus.is_tied() {
             Availability::TwoHistories
-        } else if !self.is_led() {
+        } else if self.leader().is_none() {
             self.rejoin.availability_without_leader()
         } else if self.incarnation().is_none() {
             Availability::CatchingUp
@@ -466,10 +466,6 @@ impl Parts {
 
     pub fn leader(&self) -> Option<NodeId> {
         self.consensus.leader(self.now)
-    }
-
-    pub fn is_led(&self) -> bool {
-        self.consensus.is_led(self.now)
     }
 
     pub fn term(&self) -> u64 {

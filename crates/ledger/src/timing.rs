@@ -92,20 +92,6 @@ pub const RELAY_TIMED_FOR: Duration = Duration::from_millis(500);
 /// For how long a slow relay is passed over. Trying it again may delay one epoch, so that is seldom done.
 pub const RELAY_SHUNNED_FOR: Duration = Duration::from_secs(300);
 
-/// The least that a follower waits for a silent leader. By default, that is two lost heartbeats and a late one.
-pub fn least_patience(election_timeout: Duration) -> Duration {
-    election_timeout * 3 / 10
-}
-
-/// A leader's gaps are measured for so long before it can be replaced early. So elections cannot crowd.
-pub const EARLY_ELECTIONS_AFTER_TIMEOUTS: u32 = 2;
-
-/// Lateness fades by one part in so many at each heartbeat, which halves it in about 9 s.
-pub const LATENESS_MEMORY_HEARTBEATS: u32 = 128;
-
-/// A new leader hears a node within so many heartbeats, and tells it so.
-pub const WELCOME_HEARTBEATS: u32 = 3;
-
 /// How long a leader that resigned keeps out of elections: long enough for two more to be tried.
 pub const RETIREMENT_TIMEOUTS: u32 = 10;
 

@@ -421,7 +421,6 @@ impl Control {
             self.node.bottlenecks().clone_into(&mut view.bottlenecks);
             view.is_slow = self.cpu.latest().stolen_percent >= SLOW_FROM_PERCENT
                 || self.node.has_idler_peers();
-            view.is_out_of_touch = ledger.is_out_of_touch();
             view.format = ledger.state().format();
             view.horizons = self.node.horizons();
             view.follow_tokens(ledger.state().access().tokens());

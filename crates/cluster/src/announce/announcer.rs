@@ -193,14 +193,6 @@ impl Announcer {
             && self.clocks.get(&epoch).is_none_or(|it| cx.now > it.closed_at + allowed)
     }
 
-    /// The latest epoch whose latency target has passed, if another replica met that and this one has not.
-    pub fn outrun_in(&self, cx: &Context, record: &GenerationRecord) -> Option<Epoch> {
-        let due = |clock: &Clock| clock.closed_at + cx.config.latency_target;
-        let (&epoch, clock) =
-            self.clocks.range(self.unfinished_in(record)..).rfind(|it| cx.now > due(it.1))?;
-        clock.completed_at.is_some_and(|at| at <= due(clock)).then_some(epoch)
-    }
-
     /// Whether any replica has yet to complete an epoch with far more input than usual.
     pub fn has_surge(&self, cx: &Context) -> bool {
         let oldest = cx.generations().map(|record| self.unfinished_in(record)).min();

@@ -78,11 +78,6 @@ pub(super) fn fragments_per_chunk(cx: &Context) -> usize {
     fragments_needed(cx.voters(), holders, Urgency::Bulk).unwrap_or(1) as usize
 }
 
-/// The room to allow for each byte of unsaved input. Before the first checkpoint, that is all the state.
-pub(super) fn state_per_input_byte(cx: &Context) -> u64 {
-    if cx.state().checkpoint().is_none() { STATE_PER_INPUT_BYTE } else { 1 }
-}
-
 /// The size of the last checkpoint.
 pub(super) fn saved_bytes(cx: &Context) -> u64 {
     cx.state().checkpoint().map_or(0, |sealed| sealed.bytes())

@@ -15,7 +15,7 @@ use tidewater_progress::{Epoch, Generation};
 use super::DiskSpace;
 use super::attempts::Attempts;
 use super::budget::LEAST_BYTES;
-use super::cost::{input_worth_trimming, saved_bytes, state_per_input_byte};
+use super::cost::{input_worth_trimming, saved_bytes};
 use super::increments::{Increments, segments_within};
 use crate::announce::Announcer;
 use crate::context::Context;
@@ -266,7 +266,7 @@ fn is_due(cx: &Context, announcer: &Announcer, work_worth_saving: Duration, slac
         // What the workers hold in memory may be all that is left of it.
         || state.unreadable_blobs() > 0
         // Soon it will not fit, and then nothing could ever be trimmed.
-        || state.retained_batch_bytes() * state_per_input_byte(cx) > slack
+        || state.retained_batch_bytes() > slack
 }
 
 /// The unsaved work that is borne when there is a reason to put the next checkpoint off.

@@ -360,11 +360,9 @@ impl UnsavedWork {
             || computed + self.speed.time_for(cx, uncomputed..Epoch(u64::MAX)) > LONGEST_UNSAVED
     }
 
-    /// Whether the workers have done so much, or have so long a backlog, that a save should begin now, to end
-    /// well below the limit.
+    /// Whether the workers have done so much that a save should begin now, to end well below the limit.
     pub fn has_kept_workers_busy(&self, cx: &Context) -> bool {
-        let work = self.cost.busy(cx).max(self.backlog(cx));
-        work > cx.config.checkpoints.replay_budget.max(LONGEST_UNSAVED / 2)
+        self.cost.busy(cx) > cx.config.checkpoints.replay_budget.max(LONGEST_UNSAVED / 2)
     }
 
     /// Whether the unsaved epochs have taken too long, and nothing has happened since that would save them.

@@ -50,8 +50,8 @@ struct Entry {
     reached_at: Duration,
     /// Whether it has refused a connection since its last heartbeat.
     has_refused: bool,
-    /// If it has sent no heartbeat since a leader was lost a moment ago, about how long that election took.
-    missed_election: Duration,
+    /// Whether it has sent no heartbeat since a leader was lost a moment ago.
+    missed_election: bool,
     /// How long it is taken to have been silent before `heard_at`, as of the last tick.
     earlier_silence: Duration,
     /// Its latest run that has said that it is stopping.
@@ -71,18 +71,13 @@ impl FailureDetector {
         let mut detector =
             FailureDetector { entries, ticked_at: cx.now, timeout, baseline, burdens, speeds };
         detector.enrol_new_nodes(cx);
-        // An early election, after which the old leader still counts as reachable, saves about one timeout.
-        let is_early = predecessor.is_some_and(|it| cx.ledger.reaches(it));
-        let saved = cx.config.ledger.election_timeout * u32::from(is_early);
-        let election = cx.timings.predecessor_silence.saturating_sub(saved);
         // Nodes may have ended along with it. Without a predecessor, they may only be starting.
         for (node, entry) in cx.ids().zip(&mut detector.entries).filter(|_| predecessor.is_some()) {
             entry.has_refused =
                 monitor.refusals.get(&node).is_some_and(|&at| cx.now < at + timeout);
             // After a longer time without a leader, nodes may be on their way back.
-            if Some(node) == predecessor || cx.now < monitor.had_leader_at + timeout {
-                entry.missed_election = election;
-            }
+            entry.missed_election =
+                Some(node) == predecessor || cx.now < monitor.had_leader_at + timeout;
         }
         detector
     }
@@ -98,7 +93,7 @@ impl FailureDetector {
             awaited: (cx.position(), cx.now),
             reached_at: cx.now,
             has_refused: false,
-            missed_election: Duration::ZERO,
+            missed_election: false,
             earlier_silence: Duration::ZERO,
             stopped: None,
             full_since: None,
@@ -127,7 +122,7 @@ impl FailureDetector {
         if is_back || heartbeat.position >= entry.awaited.0 {
             entry.awaited = (cx.position(), cx.now);
         }
-        entry.missed_election = Duration::ZERO;
+        entry.missed_election = false;
         entry.stopped = heartbeat.is_stopping.then_some(run).or(entry.stopped);
         (entry.heard_at, entry.has_refused, entry.heartbeat) = (cx.now, false, Some(heartbeat));
     }
@@ -173,8 +168,10 @@ impl FailureDetector {
             entry.reached_at = if is_reached { cx.now } else { entry.reached_at + excused };
             entry.heard_at = (entry.heard_at + excused).min(cx.now);
             entry.awaited.1 = (entry.awaited.1 + excused).min(cx.now);
-            entry.earlier_silence =
-                if cx.ledger.reaches(node) { Duration::ZERO } else { entry.missed_election };
+            entry.earlier_silence = match entry.missed_election && !cx.ledger.reaches(node) {
+                true => cx.timings.predecessor_silence,
+                false => Duration::ZERO,
+            };
             let (is_silent, run) =
                 (entry.is_silent(cx, self.timeout), cx.state().incarnation(node));
             entry.heartbeat.take_if(|last| is_silent || Some(last.incarnation) != run);

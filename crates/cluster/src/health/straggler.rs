@@ -5,9 +5,6 @@
 //! lateness exceeds what moving the workers would cost,** as in renting skis until the rent would have
 //! bought them. So the lateness that is charged, and the move, come to about twice the cost of moving.
 //!
-//! A move costs clients nothing while another replica is on time. So there it is enough that the member's
-//! replica has been [outrun](Announcer::outrun_in) in a few epochs, if that replica can go on without it.
-//!
 //! A relief causes a restore, whose traffic makes other nodes look slow. Three guards keep that from
 //! feeding on itself:
 //!
@@ -20,22 +17,18 @@
 //! never relieved, and nor is any node under a load that never lets up. `journal/straggler-rule.md`
 //! has the measurements.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use tidewater_ledger::{GenerationRecord, NodeId, Topology};
-use tidewater_progress::{Epoch, Generation};
+use tidewater_ledger::{GenerationRecord, NodeId};
+use tidewater_progress::Generation;
 
 use super::{FailureDetector, FlapDamping};
 use crate::announce::Announcer;
 use crate::checkpoint::cost;
 use crate::context::Context;
-use crate::placement::fewest_members;
 use crate::protocol::Symptom;
 use crate::timing::{RELIEF_PROOF, SIGNALS_REMEMBERED, lateness_forgotten};
-
-/// One or two late epochs may be a hiccup.
-const MOST_EPOCHS_OUTRUN: usize = 2;
 
 /// The leader's score for each member that stands out.
 pub(crate) struct Stragglers {
@@ -57,8 +50,6 @@ struct Score {
     /// For how long its replica has been late meanwhile, and when it last was.
     lateness: Duration,
     late_at: Duration,
-    /// The epochs in which its replica has been outrun during that run of lateness.
-    outrun_in: BTreeSet<Epoch>,
 }
 
 /// A node that should be relieved.
@@ -106,19 +97,17 @@ impl Stragglers {
         }
         let mut before = std::mem::take(&mut self.scores);
         for record in cx.generations() {
-            let (is_late, outrun_in) =
-                (announcer.is_late(cx, record), announcer.outrun_in(cx, record));
+            let is_late = announcer.is_late(cx, record);
             self.troubled_at = if is_late { cx.now } else { self.troubled_at };
             for node in record.members.iter().map(|member| member.node) {
                 let Some(symptom) = detector.symptom(node) else { continue };
-                let new = Score::new(symptom, cx.now);
+                let new =
+                    Score { symptom, since: cx.now, lateness: Duration::ZERO, late_at: cx.now };
                 let mut score = before.remove(&node).map_or(new, |old| Score { symptom, ..old });
-                if is_late || outrun_in.is_some() {
-                    score.lateness += elapsed * u32::from(is_late);
-                    score.outrun_in.extend(outrun_in);
-                    score.late_at = cx.now;
+                if is_late {
+                    (score.lateness, score.late_at) = (score.lateness + elapsed, cx.now);
                 } else if cx.now > score.late_at + lateness_forgotten(announcer.idle.period()) {
-                    score = Score { since: score.since, ..Score::new(symptom, score.late_at) };
+                    score.lateness = Duration::ZERO;
                 }
                 self.scores.insert(node, score);
             }
@@ -164,13 +153,7 @@ impl Stragglers {
                 .filter_map(|member| Some((member.node, self.scores.get(&member.node)?)))
                 .filter(|(_, score)| cx.now >= score.since + cx.config.failure_timeout)
                 .map(|(node, score)| (score.total(is_serving), node, score))
-                .max_by_key(|&(lateness, _, score)| (lateness, score.outrun_in.len()))?;
-            let epochs = score.outrun_in.len();
-            if epochs > MOST_EPOCHS_OUTRUN && !is_serving && can_spare_a_member(cx, record) {
-                let symptom = score.symptom;
-                let evidence = format!("{symptom}, and its replica was late with {epochs} epochs that another had on time");
-                return Some(Straggler { node, evidence });
-            }
+                .max_by_key(|&(lateness, ..)| lateness)?;
             // A move that ends within the latency target makes nobody late.
             let cost = cost::recovery_time(cx, announcer, record, detector.bytes_per_second())
                 .saturating_sub(cx.config.latency_target);
@@ -187,18 +170,7 @@ impl Stragglers {
     }
 }
 
-/// A slow replica is a better standby than none.
-fn can_spare_a_member(cx: &Context, record: &GenerationRecord) -> bool {
-    record.members.len() as u32 > fewest_members(cx.voters(), &cx.config)
-        || Topology::of(cx.voters()).is_sparse()
-}
-
 impl Score {
-    fn new(symptom: Symptom, now: Duration) -> Score {
-        let (lateness, outrun_in) = Default::default();
-        Score { symptom, since: now, lateness, late_at: now, outrun_in }
-    }
-
     /// A slow network also delays every request that a serving replica answers, with or without epochs.
     fn total(&self, is_serving: bool) -> Duration {
         match self.symptom {
@@ -220,7 +192,8 @@ mod tests {
         for millis in 0..=20_000 {
             let now = Duration::from_millis(millis);
             stragglers.note_backlog(Generation(1), backlog);
-            let new = Score::new(Symptom::StolenTime(70), now);
+            let symptom = Symptom::StolenTime(70);
+            let new = Score { symptom, since: now, lateness: Duration::ZERO, late_at: now };
             oldest = oldest.max(now - stragglers.scores.entry(NodeId(0)).or_insert(new).since);
             backlog += u64::from(millis % 1000 == 999);
             worked += u64::from(backlog > 0);

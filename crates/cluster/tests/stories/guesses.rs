@@ -18,15 +18,6 @@ const NODES: u32 = 7;
 /// An epoch whose input a worker has seen end, and the time of its close as the worker was told it.
 type End = (Epoch, Option<i64>);
 
-fn pairs(senders: &[u32], receivers: &[u32]) -> BTreeSet<(u32, u32)> {
-    senders.iter().flat_map(|&from| receivers.iter().map(move |&to| (from, to))).collect()
-}
-
-/// The cuts that keep `others` from hearing the leader. Nor do they hear each other, or they would soon replace it.
-fn unheard_by(leader: u32, others: &[u32]) -> BTreeSet<(u32, u32)> {
-    pairs(&[&[leader], others].concat(), others)
-}
-
 struct Story {
     world: World,
     ended: Arc<Mutex<BTreeSet<End>>>,
@@ -87,7 +78,7 @@ impl Story {
         let generation = generation_of(world);
         let others = Vec::from_iter((0..NODES).filter(|it| *it != leader && !misled.contains(it)));
         // The others fall silent first, so that none of them is a relay for the misled.
-        let cuts = unheard_by(leader, &others);
+        let cuts = BTreeSet::from_iter(others.iter().map(|&other| (leader, other)));
         world.cuts = cuts.clone();
         world.run_for(Duration::from_millis(400));
         if let Some(batch) = batch {
@@ -113,7 +104,9 @@ impl Story {
 
         let world = &mut self.world;
         world.kill(leader);
-        world.cuts = pairs(&misled, &others);
+        world
+            .cuts
+            .extend(misled.iter().flat_map(|&it| others.iter().map(move |&other| (it, other))));
         world.run_until(|world| {
             world.node(others[0]).status().leader.is_some_and(|it| it.0 != leader)
         });
@@ -256,12 +249,12 @@ fn known_bug_a_leader_that_is_lost_as_it_closes_an_epoch_restarts_every_replica(
     let (leader, before) = (world.leader(0), world.generations.clone());
     let (misled, others): (Vec<_>, Vec<_>) =
         (0..NODES).filter(|&it| it != leader).partition(|&it| it < 3 && it != leader % 3);
-    world.cuts = unheard_by(leader, &others);
+    world.cuts.extend(others.iter().map(|&other| (leader, other)));
     world.run_for(Duration::from_millis(400));
     world.act(leader, |node, now| node.close(open, None, now));
     world.run_for(Duration::from_millis(100));
     world.kill(leader);
-    world.cuts = pairs(&misled, &others);
+    world.cuts.extend(misled.iter().flat_map(|&it| others.iter().map(move |&other| (it, other))));
     world.run_until(|world| world.node(others[0]).status().leader.is_some_and(|it| it.0 != leader));
     world.cuts.clear();
     world.finish_epochs(others[0], 2);

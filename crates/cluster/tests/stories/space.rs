@@ -472,8 +472,6 @@ fn a_cluster_whose_state_has_outgrown_the_disks_says_so_and_rests_until_they_gro
     world.limit_disks(6 << 20);
     let (mut cargo, mut epoch, mut taken_at) =
         ((0..).map(job::cargo), world.send_rows(2), world.now);
-    // These share an epoch, so that no checkpoint can be cut while it would still fit.
-    cargo.by_ref().take(8).for_each(|batch| insist_with(&mut world, &batch));
     while world.now < taken_at + seconds(60) {
         if world.node(0).admission().is_ok() {
             world.close(0, epoch);

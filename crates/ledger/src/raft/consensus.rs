@@ -18,7 +18,6 @@ use super::heard_commits::HeardCommits;
 use super::leader::Leader;
 use super::log::Log;
 use super::log_fetch::LogFetches;
-use super::patience::Patience;
 use super::reads::Reader;
 use super::yielding::Yielding;
 use crate::config::planted;
@@ -64,7 +63,6 @@ pub(crate) struct Consensus {
     /// By this run. After a restart, an entry may have committed with no record of that on the disk.
     last_term_led: Option<u64>,
     following: Following,
-    patience: Patience,
     commits: HeardCommits,
     forks: Forks,
     /// Once this is set, the node takes no further part.
@@ -102,7 +100,6 @@ impl Consensus {
             epoch_start: EpochStart::Unknown,
             last_term_led: None,
             following: Following::default(),
-            patience: Patience::default(),
             commits,
             forks,
             yielding: None,
@@ -269,44 +266,6 @@ impl Consensus {
         self.following.leader(self.term(), now)
     }
 
-    /// Whether there is a leader, or was so lately that an [early election](super::patience) may yet bring one.
-    pub fn is_led(&self, now: Duration) -> bool {
-        self.leading.is_some() || self.following.is_led(now)
-    }
-
-    /// What congestion and slow disks add to this node's patience.
-    fn extra_patience(&self) -> Duration {
-        self.following.slack + self.backoff()
-    }
-
-    /// Whether this node would help to replace its leader, though that one's time is not up.
-    fn is_impatient(&self, now: Duration) -> bool {
-        self.leading.is_none()
-            && now < self.following.until()
-            && self.patience.has_ended(self.extra_patience(), &self.config, now)
-    }
-
-    /// Whether a follower has run out of patience, or it or its leader has heard no majority for as long.
-    pub fn is_out_of_touch(&self, now: Duration) -> bool {
-        self.is_impatient(now)
-            || self.following.is_leader_out_of_touch(self.term(), now)
-            || self.minority_heard(now).is_some()
-    }
-
-    /// The nodes that a leader has heard within a follower's patience, if those are no majority.
-    fn minority_heard(&self, now: Duration) -> Option<NodeSet> {
-        let patience = self.patience.length(self.slack() + self.backoff(), &self.config)?;
-        let heard =
-            self.leading.as_ref()?.heard_since(now.saturating_sub(patience), &self.config)?;
-        (!self.membership.is_quorum(&heard)).then_some(heard)
-    }
-
-    /// When it is to stand in an early election, if at all.
-    fn early_due(&self) -> Option<Duration> {
-        let due = self.timer.early_due(self.patience.ends_at(self.extra_patience(), &self.config)?);
-        (due < self.following.until()).then_some(due)
-    }
-
     /// The nodes that the latest leader could reach.
     pub fn reachable(&self) -> &NodeSet {
         self.leading.as_ref().map_or(&self.following.reachable, |leader| &leader.reachable)
@@ -315,7 +274,7 @@ impl Consensus {
     pub fn wake_at(&self) -> Duration {
         match &self.leading {
             Some(leader) => leader.wake_at(&self.driver),
-            None => self.early_due().map_or(self.timer.due, |it| it.min(self.timer.due)),
+            None => self.timer.due,
         }
     }
 
@@ -508,18 +467,10 @@ impl Consensus {
                     out.send(from, RaftMessage { term: self.term(), kind });
                 }
                 // A node that alone has lost touch with the leader must not be able to depose it.
-                let is_early = self.is_impatient(now);
-                let may_vote = (is_leaderless || is_early) && self.may_elect(*last, participation);
+                let may_vote = is_leaderless && self.may_elect(*last, participation);
                 // Yield only to a candidate that could win this node's vote.
                 if may_vote && term > self.term() && *last >= self.last() {
-                    match is_pre_vote {
-                        true if is_early => {}
-                        true => self.timer.yield_turn(now),
-                        false => self.timer.arm(now),
-                    }
-                    if is_early {
-                        self.timer.take_part(now);
-                    }
+                    if *is_pre_vote { self.timer.yield_turn(now) } else { self.timer.arm(now) }
                 }
                 may_vote
             }
@@ -568,10 +519,6 @@ impl Consensus {
                 if let Some(leader) = self.leading.as_mut().filter(|leader| leader.term == term) {
                     leader.prober.probed(from, round);
                 }
-                false
-            }
-            Kind::OutOfTouch => {
-                self.following.note_out_of_touch(term, &self.config, now);
                 false
             }
             Kind::Contradicted => {
@@ -658,9 +605,6 @@ impl Consensus {
             && self.following.hear((leader, term), (serial, index), &self.config, now);
         if is_news {
             self.timer.arm(now + self.following.slack);
-            self.patience.hear(leader, &self.config, now);
-        } else if term < self.driver.term() && self.leader(now).is_some_and(|it| it != leader) {
-            self.patience.hear_deposed(leader, &self.config, now);
         }
         is_news
     }
@@ -672,11 +616,10 @@ impl Consensus {
             if leader.reachable.contains(peer) {
                 leader.congestion.note_queue(peer, now);
             }
-        } else if self.leader(now) == Some(peer) {
-            self.patience.excuse(now);
-            if let Some(excused_until) = self.following.excuse(&self.config, now) {
-                self.timer.arm(excused_until);
-            }
+        } else if self.leader(now) == Some(peer)
+            && let Some(excused_until) = self.following.excuse(&self.config, now)
+        {
+            self.timer.arm(excused_until);
         }
     }
 
@@ -686,19 +629,13 @@ impl Consensus {
             |leader: &mut Leader| !self.driver.leads() || leader.term != self.driver.term();
         if let Some(former) = self.leading.take_if(has_left) {
             self.following.slack = former.congestion.slack();
-            if former.term < self.driver.term() && self.membership.is_quorum(&former.reachable) {
-                self.following.await_successor(&self.config, now);
-            }
             self.following.reachable = former.reachable;
             self.timer.arm(now);
         }
         if self.driver.leads() && self.leading.is_none() {
-            let is_early = now < self.following.until();
-            let presumed = self.following.take_over(now);
+            let presumed = self.following.take_over();
             let mut leader =
                 Leader::new(self.term(), &presumed, self.following.slack, &self.config, now);
-            leader.is_early = is_early;
-            self.patience.hear(self.config.node, &self.config, now);
             leader.heartbeat(&mut self.driver, &self.membership, &self.config, now, out);
             (self.leading, self.last_term_led) = (Some(leader), Some(self.term()));
         }
@@ -760,11 +697,6 @@ impl Consensus {
             Candidacy::on_heartbeat(&self.driver, &self.membership, &self.config, out);
         }
         self.reader.on_heartbeat(now, out);
-        self.patience.on_heartbeat(&self.config, now);
-        let minority = self.minority_heard(now).filter(|_| out.format >= 19).unwrap_or_default();
-        for follower in minority.iter().filter(|&it| it != self.config.node) {
-            out.send(follower, RaftMessage { term: self.term(), kind: Kind::OutOfTouch });
-        }
         let backoff = self.backoff();
         let Some(leader) = &mut self.leading else { return };
         leader.heartbeat(&mut self.driver, &self.membership, &self.config, now, out);
@@ -814,25 +746,16 @@ impl Consensus {
         if writer.stalled_for(now) > self.config.heartbeat {
             self.timer.arm(now);
         }
-        let (is_due, is_early) =
-            (now >= self.timer.due, self.early_due().is_some_and(|it| it <= now));
-        if self.leading.is_none() && (is_due || is_early) {
-            let stands = (is_due || self.is_impatient(now))
-                && self.may_elect(self.last(), participation)
+        if self.leading.is_none() && now >= self.timer.due {
+            if self.may_elect(self.last(), participation)
                 && writer.is_idle()
-                && self.membership.may_lead(self.config.node);
-            match (is_due, stands) {
-                (true, true) => self.timer.arm(now),
-                (true, false) => self.timer.arm_soon(now),
-                (false, _) => {}
-            }
-            // Arming has drawn a new turn.
-            if self.early_due().is_some_and(|it| it <= now) || is_early {
-                self.timer.take_part(now);
-            }
-            if stands {
+                && self.membership.may_lead(self.config.node)
+            {
+                self.timer.arm(now);
                 self.candidacy.stand(&mut self.driver, &self.membership, &self.config, out);
                 self.notice_role(now, out);
+            } else {
+                self.timer.arm_soon(now);
             }
         }
         if let Some(leader) = &mut self.leading {

@@ -24,9 +24,6 @@ pub(super) struct ElectionTimer {
     /// Whether this node's turn is after every other's, since it would make a poor leader.
     pub stands_last: bool,
     pub due: Duration,
-    /// Its turn in an [early election](super::patience), and when it last stood or voted in one.
-    early_turn: f64,
-    took_part_at: Duration,
 }
 
 impl ElectionTimer {
@@ -40,8 +37,6 @@ impl ElectionTimer {
             retired_until: now,
             stands_last: false,
             due: now,
-            early_turn: 0.0,
-            took_part_at: Duration::ZERO,
         };
         timer.arm_soon(now);
         timer
@@ -49,21 +44,8 @@ impl ElectionTimer {
 
     /// Waits until the voters have given up on the leader, and then for this node's turn.
     pub fn arm(&mut self, now: Duration) {
-        self.early_turn = self.turn();
-        self.due = now.max(self.retired_until) + self.timeout.mul_f64(1.02 + self.early_turn);
+        self.due = now.max(self.retired_until) + self.timeout.mul_f64(1.02 + self.turn());
         self.yields = 0;
-    }
-
-    /// When to stand in an early election, if the voters' patience ends `at` that time. One that fails is
-    /// tried again soon, and leaves `due` as it was.
-    pub fn early_due(&self, at: Duration) -> Duration {
-        let retry = self.took_part_at + self.timeout / 10;
-        at.max(retry).max(self.retired_until) + self.timeout.mul_f64(0.005 + self.early_turn / 8.0)
-    }
-
-    /// Gives the early election in which this node has just stood or voted some time to succeed.
-    pub fn take_part(&mut self, now: Duration) {
-        (self.took_part_at, self.early_turn) = (now, self.turn());
     }
 
     /// Keeps out of the next few elections.

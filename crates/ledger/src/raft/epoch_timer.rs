@@ -53,10 +53,10 @@ impl EpochTimer {
     }
 
     /// Brings this leader's first close forward, since the open epoch already has that `age`. The batches
-    /// that waited for the election still get some `grace` in which to enter it.
-    pub fn count_age(&mut self, age: Duration, grace: Duration, now: Duration) {
+    /// that waited for the election still get a tick in which to enter it.
+    pub fn count_age(&mut self, age: Duration, now: Duration) {
         if let Some(began) = self.began.take() {
-            self.due = self.due.min((now + self.every.saturating_sub(age)).max(began + grace));
+            self.due = self.due.min((now + self.every.saturating_sub(age)).max(began + TICK));
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crate::node_set::NodeSet;
-use crate::timing::{MOST_SLACK_TIMEOUTS, REFUSED_LEADER_HEARTBEATS, WELCOME_HEARTBEATS};
+use crate::timing::{MOST_SLACK_TIMEOUTS, REFUSED_LEADER_HEARTBEATS};
 use crate::{Config, NodeId};
 
 #[derive(Default)]
@@ -12,9 +12,6 @@ pub(super) struct Following {
     term: u64,
     heard_at: Duration,
     until: Duration,
-    welcome_by: Duration,
-    /// The term whose leader last said that it hears no majority, and until when that is believed.
-    out_of_touch: (u64, Duration),
     /// That leader's highest heartbeat serial, and the furthest index that it has sent, in that term.
     serial: u64,
     index: u64,
@@ -27,29 +24,6 @@ impl Following {
     /// The leader of `term` or a later one, if it has been heard from lately.
     pub fn leader(&self, term: u64, now: Duration) -> Option<NodeId> {
         self.leader.filter(|_| now < self.until && self.term >= term)
-    }
-
-    /// Until when the cluster counts as led, even if an [early election](super::patience) has begun.
-    pub fn until(&self) -> Duration {
-        self.until
-    }
-
-    /// For a leader that others have replaced: it is about to hear from its successor.
-    pub fn await_successor(&mut self, config: &Config, now: Duration) {
-        self.welcome_by = now + WELCOME_HEARTBEATS * config.heartbeat;
-    }
-
-    /// A leader says this with each heartbeat, for as long as it holds.
-    pub fn note_out_of_touch(&mut self, term: u64, config: &Config, now: Duration) {
-        self.out_of_touch = self.out_of_touch.max((term, now + 2 * config.heartbeat));
-    }
-
-    pub fn is_leader_out_of_touch(&self, term: u64, now: Duration) -> bool {
-        self.out_of_touch.0 == term && now < self.out_of_touch.1
-    }
-
-    pub fn is_led(&self, now: Duration) -> bool {
-        now < self.until.max(self.welcome_by)
     }
 
     /// Takes a leader's message as a sign of life only if it is news: a later heartbeat or a later
@@ -102,11 +76,9 @@ impl Following {
         })
     }
 
-    /// For its successor: forgets it, and returns the nodes that it reached. It is among them only if its
-    /// time was not up.
-    pub fn take_over(&mut self, now: Duration) -> NodeSet {
-        let gone = self.leader.take().filter(|_| now >= self.until);
-        (self.until, self.welcome_by) = (self.until.min(now), now);
-        self.reachable.iter().filter(|&node| Some(node) != gone).collect()
+    /// For its successor: forgets it, and returns the other nodes that it reached.
+    pub fn take_over(&mut self) -> NodeSet {
+        let predecessor = self.leader.take();
+        self.reachable.iter().filter(|&node| Some(node) != predecessor).collect()
     }
 }

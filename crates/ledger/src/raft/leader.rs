@@ -42,8 +42,6 @@ const MOST_LISTENERS: u32 = 24;
 pub(super) struct Leader {
     pub term: u64,
     since: Duration,
-    /// Whether it won an [early election](super::patience), during which no request was refused.
-    pub is_early: bool,
     heartbeats_sent: u64,
     /// Until when each node counts as reachable, apart from the slack.
     leases: BTreeMap<NodeId, Duration>,
@@ -101,7 +99,6 @@ impl Leader {
         Self {
             term,
             since: now,
-            is_early: false,
             heartbeats_sent: 0,
             leases: presumed.iter().map(|node| (node, grace)).collect(),
             reachable: NodeSet::default(),
@@ -205,12 +202,6 @@ impl Leader {
         !membership.is_quorum(&self.reachable) && now > self.since + grace
     }
 
-    /// This node and those that have answered it `since` then, if it was in office by then.
-    pub fn heard_since(&self, since: Duration, config: &Config) -> Option<NodeSet> {
-        let heard = self.leases.iter().filter(|it| *it.1 >= since + config.election_timeout);
-        (self.since < since).then(|| heard.map(|it| *it.0).chain([config.node]).collect())
-    }
-
     pub fn heartbeat(
         &mut self,
         driver: &mut RaftDriver,
@@ -299,8 +290,7 @@ impl Leader {
         now: Duration,
     ) {
         let Some(timer) = self.epoch_timer.as_mut().filter(|_| !self.lacks_time) else { return };
-        let grace = if self.is_early { config.heartbeat } else { TICK };
-        age.into_iter().for_each(|age| timer.count_age(age, grace, now));
+        age.into_iter().for_each(|age| timer.count_age(age, now));
         if timer.fires(is_held || self.doubt.is_some(), now) {
             self.waiting.add(Command::CloseOpenEpoch, config, now);
         }

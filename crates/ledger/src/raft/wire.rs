@@ -120,7 +120,6 @@ pub(super) fn to_raft(ours: RaftMessage, from: NodeId, to: NodeId) -> Option<Mes
         | Kind::Probe(_)
         | Kind::Probed(_)
         | Kind::Contradicted
-        | Kind::OutOfTouch
         | Kind::Disputed(_)
         | Kind::Rival { .. }
         | Kind::FetchLog(_)

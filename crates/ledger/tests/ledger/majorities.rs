@@ -208,19 +208,3 @@ fn an_idle_log_with_times_gains_only_a_tick_and_its_record_each_second() {
     world.run_for(Duration::from_secs(5));
     assert!(world.ledger(leader).statistics().applied <= applied + 2 * 5);
 }
-
-#[test]
-fn nodes_that_are_cut_off_with_the_leader_soon_know_it_and_the_rest_have_a_leader_as_soon() {
-    let mut world = World::new(5);
-    world.run_for(seconds(3));
-    let nodes = world.leader_first();
-    let out_of_touch = |world: &World| {
-        Vec::from_iter(nodes.iter().copied().filter(|&it| world.ledger(it).is_out_of_touch()))
-    };
-    assert_eq!(out_of_touch(&world), []);
-    world.isolate(&nodes[..2]);
-    let asked = world.ask(nodes[4], |ledger, now| ledger.close(Epoch(0), None, now));
-    world.run_for(millis(500));
-    assert_eq!(out_of_touch(&world), nodes[..2]);
-    assert_eq!(world.answers.get(&asked), Some(&Ok(Reply::Done)));
-}

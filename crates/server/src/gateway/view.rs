@@ -23,8 +23,6 @@ pub(crate) struct View {
     pub(crate) bottlenecks: Vec<Bottleneck>,
     /// Whether another node would probably take a batch sooner.
     pub(crate) is_slow: bool,
-    /// Whether the node may have just been cut off, though it still takes requests.
-    pub(crate) is_out_of_touch: bool,
     /// The oldest epochs that may be read.
     pub(crate) horizons: Horizons,
     pub(crate) open_epoch: Epoch,

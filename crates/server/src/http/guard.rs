@@ -28,9 +28,6 @@ const NAME_HEADER: &str = "tidewater-name";
 const BUSY_HEADER: &str = "tidewater-busy";
 /// Tells a producer that another node would probably be quicker.
 const SLOW_HEADER: &str = "tidewater-slow";
-/// Tells a client that probes this node to send its request to another too. A `503` would be too strong: every
-/// node says this during an election, and a load balancer must not drop them all.
-const OUT_OF_TOUCH_HEADER: &str = "tidewater-out-of-touch";
 
 pub(super) async fn guard(
     State(api): State<Arc<Api>>,
@@ -68,9 +65,6 @@ pub(super) async fn guard(
     }
     if api.gateway.view.borrow().is_slow {
         response.headers_mut().insert(SLOW_HEADER, HeaderValue::from_static("true"));
-    }
-    if route == "/servingz" && api.gateway.view.borrow().is_out_of_touch {
-        response.headers_mut().insert(OUT_OF_TOUCH_HEADER, HeaderValue::from_static("true"));
     }
     if !connection.note_reply(response.status()) {
         response.headers_mut().insert(header::CONNECTION, HeaderValue::from_static("close"));
