@@ -1,7 +1,7 @@
 # A quick change of leader
 
-**Durability and recovery.** Followers that measure their leader's gaps can replace it in 0.4 s, with no more needless
-elections than today. That is a patch, and not yet in the product.
+**Durability and recovery.** Followers that measure their leader's gaps replace it in 0.4 s, and nodes tell clients when
+they may have been cut off. That is a patch, and not yet in the product, since one fault seed fails with it.
 
 ## The problem
 
@@ -28,7 +28,7 @@ requests and count the old leader as reachable, so clients see only a delay.
 a timer. The victims are frozen or cut off for 8 s, and then come back. Cells are the worst of 20 runs, for clients of
 the other machines. An epoch's delay is measured from when it should have been announced.
 
-| Nodes | Victims | Today: epoch or look-up, s | With the patch: epoch, ms | Batch | Look-up |
+| Nodes | Victims | Before: epoch or look-up, s | After: epoch, ms | Batch | Look-up |
 |--:|---|--:|--:|--:|--:|
 | 3 | A machine | 0.2 | 160 | 272 | 200 |
 | 3 | The leader | About 3, and requests fail | 411 | 435 | 428 |
@@ -37,8 +37,8 @@ the other machines. An epoch's delay is measured from when it should have been a
 | 9 | The leader | About 3, and requests fail | 371 | 416 | 555 |
 | 9 | The leader's zone | About 2, and requests fail | 371 | 522 | 400 |
 
-No request failed with the patch. The same test has every machine stand still for half of the time, in stalls of random
-length. Cells are the elections in ten runs of a minute, and **are the same with and without the patch.**
+No request failed afterwards. The same test has every machine stand still for half of the time, in stalls of random
+length. Cells are the elections in ten runs of a minute, and **are the same before and after.**
 
 | Mean stall, ms | 5 | 20 | 50 | 100 |
 |---|--:|--:|--:|--:|
@@ -46,32 +46,74 @@ length. Cells are the elections in ten runs of a minute, and **are the same with
 | 9 nodes | 0 | 0 | 6 | 15 |
 
 The first stalls raise the patience to the old timeout, so such machines get no quick elections either. We have not
-looked into what causes today's elections under the longer stalls.
+looked into what causes the elections under the longer stalls.
 
-## On local nodes, with the patch
+## Clients of a node that is cut off
 
-`scripts/outages.py --scale 0.001` ran both sizes at once, on four cores of a machine whose load was twice its cores or
-more. Digests were checked at the end of each round, and were right, though the last round of three nodes may have been
-stopped before that. Cells are each run's worst epoch in ms, as the producer saw it. **These runs miss the target.**
+On local nodes, a leader that was frozen then cost 0.3 to 1 s, but one that was cut off cost 1 to 2 s. It still answered
+probes, so the producer left its batches there until the ordinary timeout.
 
-| Nodes | Victims | Frozen | Cut off |
-|--:|---|--:|--:|
-| 3 | A machine | 66, 68, 68, 2,936 | 65, 67, 142, 1,179 |
-| 3 | The leader | 336, 461, 955, 996 | 978, 1,416, 1,468, 2,116 |
-| 9 | A machine | 190, 225, 14,115 | 210, 606, 3,141 |
-| 9 | The leader | 490, 821, 29,022 | 432, 941, 27,375 |
-| 9 | The leader's zone | 419, 432, 19,852 | 1,719, 2,514, 3,126 |
+| Option | Verdict |
+|---|---|
+| Fail `/servingz` once patience has run out | Every node runs out during an election, and a load balancer would drop them all. |
+| Hedge every late request | Under load, lateness is no sign of failure, and copies add to it. |
+| **A header on the probe's answer** | Chosen. It follows the measured patience, so congestion silences it. |
 
-In the first two rounds, no look-up took over 0.7 s, and the misses were all with the leader cut off. We suspect batches
-that wait at a node which still answers probes. In the later rounds both clusters became slow, and the larger fell up to
-29 s behind, with look-ups of up to 8.5 s. We do not know whether the cause was other work on those cores, or a backlog
-of the cluster's own. Earlier runs found [a bug in the client](bugs/both-streams-on-one-node.md).
+A follower sets it when its patience has run out, and a leader when it has heard no majority for as long. That brought a
+leader that is cut off to 0.4 to 0.6 s. Its zone still took 1.8 s, since the followers there went on hearing it. So the
+leader now tells them. The client's pauses between probes also grow by half, where they doubled.
+
+## What the stories showed
+
+Six failed, and none had a wrong answer. The patch has these cures, and they pass with it.
+
+- **Three in `guesses.rs`** keep four nodes of seven from hearing the leader for half a second. Those now elected
+  another before the story had begun. They no longer hear each other either, until the leader is killed.
+- **The old leader kept its workers for too long** with a long failure timeout. Its earlier silence had been guessed as
+  a fifth of that timeout. It is now the usual guess, less one election timeout.
+- **The first checkpoint came too late to fit** on small disks, for a state that is twice its input. The story had
+  passed because a slow election counted as work, and so brought a checkpoint. Until there is one, the schedule now
+  allows two bytes of state for each of input. The story of a state that has outgrown the disks had relied on that
+  lateness, and now puts its first batches in one epoch.
+- **Input waited for over 15 s in all** beside a member that never saves. After one seal, the next save was planned only
+  5 s later, though 11 epochs were waiting. A long backlog now brings one at once, which removed a wait of 3.8 s.
+
+## On local nodes
+
+`scripts/outages.py --scale 0.001` freezes or cuts off the victims for 4 s, just before a close, and brings them back.
+There are three zones, 2 ms apart, with a replica in each. Both clusters ran at once on four cores of a busy machine, at
+a raised priority, with the `quick` build and their data in memory. Each row has ten runs, and every digest was right.
+
+| Nodes | Victims | Fault | A run's slowest epoch: median / worst, ms | Worst look-up, ms | Within 1 s |
+|--:|---|---|--:|--:|--:|
+| 3 | A machine | Frozen | 91 / **5,160** | **5,111** | 9 |
+| | | Cut off | 131 / 199 | 102 | 10 |
+| | The leader | Frozen | 435 / **3,184** | **3,191** | 9 |
+| | | Cut off | 445 / 901 | 753 | 10 |
+| 9 | A machine | Frozen | 213 / 565 | 380 | 10 |
+| | | Cut off | 249 / 400 | 334 | 10 |
+| | The leader | Frozen | 474 / 591 | 531 | 10 |
+| | | Cut off | 515 / **1,066** | 847 | 9 |
+| | The leader's zone | Frozen | 446 / 659 | 475 | 10 |
+| | | Cut off | 534 / 887 | 624 | 10 |
+
+**Three of the 100
+missed 1 s.** The two long ones were each the first fault of a round, three epochs after the load. The logs of one show
+an early election, and no node that refused requests. We suspect that the frozen node had the only replica that had
+finished the load, but did not confirm that.
+
+A first attempt ran four clusters at once, at no raised priority, while the machine's load was three times its cores.
+Ten of its 22 faults cost over 1 s, and the worst 5.1 s. The loss of a follower was then as slow as that of the leader.
 
 ## What remains
 
-- Three stories in `guesses.rs` fail with the patch, one of them a `known_bug_` that no longer panics. They lose the
-  leader as it closes an epoch. We have not looked into them, nor finished the other fault tests with the patch.
-- The Rust client hedges batches only out of a small budget, and look-ups not at all. So a request can wait for over a
-  second at a node that is cut off.
-- The Python client waits 2 s for a silent node, and 3 s for a silent stream.
+- **`cargo xtask sim cluster --lossy --seed 10` misses promise 5 with the patch.** Four sound nodes of seven, beside
+  three lossy ones, go through five terms and three generations in 30 s. We have not found whether early elections cause
+  that, or only deal the seed afresh. It resembles [an open bug](bugs/lossy-node-won-an-election.md).
+- `every_promise_holds_while_two_builds_run_side_by_side` breaks no promise, but no longer has a rollout back.
+- Only 30 of the cluster simulator's 84 tests were run, and none of its latency tests. The ledger's tests and all
+  stories ran before the last three changes, and the 167 stories nearest to those afterwards. The new test of the client
+  has not been run.
+- The two changed setups of stories need an independent check.
+- The Python client waits 2 s for a silent node, and 3 s for a silent stream. It does not heed the header.
 - Clusters of over 128 nodes are left out, since a pre-vote there takes hundreds of new connections.
