@@ -9,6 +9,7 @@ mod budget;
 pub(crate) mod cost;
 mod increments;
 mod load_order;
+mod lookahead;
 mod recovery_cost;
 mod replay_cuts;
 mod restorer;
@@ -23,6 +24,8 @@ mod unsaved;
 mod untimed;
 
 pub(crate) use self::budget::Budget;
+pub(crate) use self::increments::Pressure;
+pub(crate) use self::lookahead::generation_to_limit;
 pub(crate) use self::recovery_cost::Pace;
 pub(crate) use self::replay_cuts::replay_cuts;
 pub(crate) use self::restorer::Restorer;
@@ -34,3 +37,7 @@ pub(crate) use self::survivors::Survivors;
 pub(crate) use self::trimming::{Laggards, Trimming};
 pub(crate) use self::unsaved::UnsavedWork;
 pub(crate) use self::untimed::check_untimed_rework;
+pub(crate) fn knob(name: &'static str, default: f64) -> f64 {
+    thread_local!(static K: std::cell::RefCell<std::collections::BTreeMap<&'static str, f64>> = Default::default());
+    K.with(|k| *k.borrow_mut().entry(name).or_insert_with(|| std::env::var(name).map_or(default, |it| it.parse().unwrap())))
+}

@@ -299,7 +299,8 @@ impl Saver {
             };
             let shared = SHARED_BLOB_BYTES.max(fragment_bytes * cost::fragments_per_chunk(cx));
             (self.is_taking, self.blob_bytes) = (true, max_bytes.min(shared));
-            cx.run(Work::Save { handle: handle.clone(), cut, worker, max_bytes });
+            let format = cx.state().format();
+            cx.run(Work::Save { handle: handle.clone(), cut, worker, max_bytes, format });
         }
     }
 

@@ -16,7 +16,7 @@ use super::DiskSpace;
 use super::attempts::Attempts;
 use super::budget::LEAST_BYTES;
 use super::cost::{input_worth_trimming, saved_bytes};
-use super::increments::{Increments, segments_within};
+use super::increments::{Increments, Pressure, segments_within};
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::Plan;
@@ -68,9 +68,10 @@ impl Scheduler {
         announcer: &Announcer,
         space: &DiskSpace,
         unable_to_read: Vec<Generation>,
+        pressure: Pressure,
     ) {
         self.attempts.follow(cx, space);
-        self.increments.follow(cx);
+        self.increments.follow(cx, pressure);
         self.unable_to_read = unable_to_read;
         let is_tight = space.slack_of_increment(cx, announcer).is_some()
             && (!space.may_fit_a_checkpoint(cx) || self.none_fits());

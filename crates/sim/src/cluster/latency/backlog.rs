@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_dataflow::Epoch;
 
-use super::findings::check_digests;
+use super::findings::{check_digests, log_progress};
 use super::producers::{PERIOD, Producers};
 use crate::cluster::promise::{Promise, Violation};
 use crate::cluster::random::{millis, seconds};
@@ -29,19 +29,20 @@ pub fn time_a_backlog(
     loop {
         let due = (origin + PERIOD * (epoch + 1 - first) as u32).max(sim.now() + HURRIED_EPOCH);
         producers.send_over(sim, Epoch(epoch), due, (due - sim.now()).min(PERIOD))?;
-        let state = sim.world.node(producers.nodes[0]).ledger().state();
-        let (announced, saved) = (state.unannounced().0, state.first_epoch());
+        let announced = sim.world.node(producers.nodes[0]).ledger().state().unannounced().0;
         let behind = (first + (sim.now() - origin).as_secs()).saturating_sub(announced);
-        let cut = state.pending_checkpoint().map(|it| (it.cut().epoch.0, it.images().len()));
-        sim.world.log(format_args!(
-            "epoch {epoch} is sent, {behind} behind: announced before {announced}, saved before {saved}, saving {cut:?}"
-        ));
+        log_progress(sim, producers.nodes[0], format_args!("epoch {epoch} is sent, {behind} behind"));
         if behind <= 1 {
             check_digests(sim, producers, first..announced)?;
             return Ok(sim.now() - began);
         }
         let is_in_time = sim.now() < began + GIVEN_UP_AFTER;
         Promise::Overload.require(is_in_time, || format!("it stays {behind} epochs behind"))?;
+        // As real producers do, they vote to close an epoch only once it is open.
+        while !sim.world.all(|world, node| world.node(node).ledger().state().open_epoch().0 > epoch) {
+            Promise::Completion.require(sim.now() < began + 2 * GIVEN_UP_AFTER, || "no epoch closes".into())?;
+            sim.run_for(HURRIED_EPOCH / 10)?;
+        }
         epoch += 1;
     }
 }

@@ -10,6 +10,7 @@ use tidewater_dataflow::{Epoch, encode_batch};
 use tidewater_rings::{Change, LINKS};
 use tidewater_workload::{self as workload, Workload};
 
+use super::findings::log_progress;
 use super::tenants::Tenants;
 use crate::cluster::promise::{Promise, Verdict};
 use crate::cluster::random::{Random, millis, seconds};
@@ -147,6 +148,7 @@ impl Producers {
             *periods += 1;
             Promise::Completion.require(*periods <= 120, || "input waits for good".into())?;
             sim.run_for(PERIOD)?;
+            log_progress(sim, node, format_args!("epoch {epoch} waits"));
             self.tenants.iter_mut().for_each(|it| it.follow(&mut sim.world));
         }
         Ok(())

@@ -9,7 +9,7 @@ use tidewater_workload::{Recipe, Shape, Workload};
 
 use super::backlog::time_a_backlog;
 use super::figures::{EpochFigures, Figures, MachineFigures};
-use super::findings::{check_digests, latest_generation};
+use super::findings::{check_digests, latest_generation, log_progress};
 use super::freeze::time_a_recovery;
 use super::lost_member::time_the_loss_of_a_member;
 use super::producers::{PERIOD, Producers};
@@ -146,16 +146,12 @@ impl Trial {
             producers.send(sim, epoch, due_for(&producers))?;
             let due = due_for(&producers);
             let state = sim.world.node(NodeId(0)).ledger().state();
-            let [sealed, pending] = [state.checkpoint(), state.pending_checkpoint()]
-                .map(|it| it.map_or(0, |it| it.bytes() * self.weight() / 1_000_000));
             let is_new = std::mem::replace(&mut first_unsaved, state.first_epoch()) < first_unsaved;
             if 2 * epoch.0 <= last {
                 unsaved_at_half_time = first_unsaved;
             }
             checkpoint_age = if is_new { 1 } else { checkpoint_age + 1 };
-            sim.world.log(format_args!(
-                "epoch {epoch} is due: {sealed} MB sealed, {pending} MB pending"
-            ));
+            log_progress(sim, NodeId(0), format_args!("epoch {epoch} is due"));
             if epoch.0 == UNTIMED_EPOCHS {
                 MachineFigures::start(&mut sim.world);
                 let begin = |it| Spell::begin(it, 3 * self.epochs / 4, &mut sim.world, &producers);
