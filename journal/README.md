@@ -47,6 +47,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 
 | Entry | In short |
 |---|---|
+| [announcing-at-the-commit](announcing-at-the-commit.md) | A node passes on an announcement as soon as its entry has committed. The entry is still applied only once it is final. |
 | [background-budget](background-budget.md) | Start only the checkpoint bytes that will be finished before the next close, by measured speed. |
 | [backups](backups.md) | Pin blobs in the ledger, have every node copy a share, and archive the log itself. |
 | [block-operations](block-operations.md) | Each block logs logical operations on its vertices, so an epoch saves about 1% of the state, and redoing it costs a fifth of a replay. |
@@ -151,6 +152,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [labels](labels.md) | Send one worker six bytes for each probed edge, so that an ordinary epoch is solved in four hops. |
 | [large-pieces](large-pieces.md) | Let the larger piece stay put, drop a remembered branch in one hop, and talk to a solver in lists. |
 | [loading-by-sorting](loading-by-sorting.md) | Collect a load's ends at their owners, cut it into segments by sending addresses, and move each vertex once. |
+| [no-added-rounds](no-added-rounds.md) | The labeller finds the components that samples have left open, and deputies route a flood without spreading it. |
 | [outliers](outliers.md) | Let labels show which segments would have to search, and have those probe all their links at once. |
 | [probing-ahead](probing-ahead.md) | Send probes while changes are applied, drop the compaction at the cut-off, and keep the coordinator's input small. |
 | [ranks](ranks.md) | Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan. |
@@ -161,12 +163,14 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |
 | [segments](segments.md) | Solve a small graph of connected groups, so that an epoch's cost follows its changes. It replaced the ranked trees, though ordinary days are slower. |
 | [stages-around-the-rings](stages-around-the-rings.md) | Changes go straight to the rings, and an optional stage corrects the sums of the pairs that are sighted or may not connect. |
+| [working-ahead](working-ahead.md) | The stages guess what only the close can tell, and put it right afterwards. |
 
 ## Clients and operators
 
 | Entry | In short |
 |---|---|
 | [bookmarks](bookmarks.md) | Record a fingerprint of the input in the ledger before sending it. |
+| [checkout](checkout.md) | A look-up can assume links. Its answer is exactly the one that the epoch would have had with them, also when one puts an account over its limit. |
 | [events](events.md) | One mapping in Rust turns events into sightings, in `load` and in the nodes. Columns, and not row groups, share the reading of Parquet. |
 | [job-gauges](job-gauges.md) | The leader takes a census that reads vertices and no links, and only while it is scraped. |
 | [load](load.md) | Name batches by the file's rows, and send each producer's in order. |
@@ -174,6 +178,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [named-tokens](named-tokens.md) | A node takes a named token only within 5 s of hearing from a majority. |
 | [old-programs](old-programs.md) | Why a rolling upgrade from format 16 is refused, and how upgrades from the last release are tested. |
 | [order-of-rows](order-of-rows.md) | On a timer, a batch that could lose to an acknowledged row is held until that row's epoch has closed. |
+| [posting-alerts](posting-alerts.md) | A command posts alerts one at a time, and keeps its progress in a file. Whatever it leaves out, it names. |
 | [setting-the-time-back](setting-the-time-back.md) | Sightings lapse by the clocks, but those that a leap lapses are kept until the running time would have lapsed them. An operator can then set the time back. |
 | [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |
 
