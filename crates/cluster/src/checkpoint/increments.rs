@@ -44,18 +44,48 @@ pub(crate) struct Pressure {
 #[derive(Default)]
 pub(super) struct Increments {
     pressure: Pressure,
+    growth: Growth,
     /// The checkpoint that is being saved, when its epoch closed, and whether it is an increment.
     saving: Option<(Cut, Duration, bool)>,
     /// How long the last increment took from then to its seal, and the last save of either kind.
     took: Duration,
     save_took: Duration,
-    /// The input of the epochs that the latest one covers.
+    /// The epochs that the latest one covers, and their input.
+    epochs: u64,
     input_bytes: u64,
+}
+
+/// Only images show how large the state is, and the disks keep room by that. So a growing state needs many.
+#[derive(Default)]
+struct Growth {
+    /// The sealed checkpoint, and the size of its state.
+    last: Option<(Cut, u64)>,
+    /// Over about one turn of the segments: what their images were expected to take, and how much more they did.
+    expected: f64,
+    surplus: f64,
+}
+
+impl Growth {
+    fn follow(&mut self, sealed: &Checkpoint) {
+        let last = self.last.replace((sealed.cut(), sealed.image_bytes()));
+        if let Some((_, before)) = last.filter(|it| it.0 != sealed.cut()) {
+            let share = sealed.images().len() as f64 / SegmentSet::COUNT as f64;
+            self.expected = self.expected * (1.0 - share) + before as f64 * share;
+            self.surplus =
+                self.surplus * (1.0 - share) + sealed.image_bytes() as f64 - before as f64;
+        }
+    }
+
+    /// An image is half a turn old on average, and the disks allow for a state that is an eighth larger.
+    fn is_fast(&self) -> bool {
+        self.surplus > self.expected / 4.0
+    }
 }
 
 impl Increments {
     pub fn follow(&mut self, cx: &Context, pressure: Pressure) {
         self.pressure = pressure;
+        cx.state().checkpoint().into_iter().for_each(|sealed| self.growth.follow(sealed));
         let is_increment = cx.state().pending_checkpoint().is_some_and(|it| it.is_increment());
         let cut = cx.state().checkpoints().closed_cut();
         if let Some((_, since, was_increment)) = self.saving.take_if(|it| Some(it.0) != cut) {
@@ -65,6 +95,7 @@ impl Increments {
         if let Some(cut) = cut.filter(|_| self.saving.is_none()) {
             if is_increment {
                 let later = cx.state().batch_bytes_from(cut.epoch.next());
+                self.epochs = cut.epoch.next().0 - cx.state().first_epoch().0;
                 self.input_bytes = cx.state().retained_batch_bytes() - later;
             }
             self.saving = Some((cut, cx.now, is_increment));
@@ -105,18 +136,16 @@ impl Increments {
             false => self.took.div_duration_f64(SLOW_INCREMENT).min(EXCESS_IN_HASTE),
         };
         let for_restore = restorable / state_bytes(cx).max(1) as f64 - 1.0;
+        let for_restore = if self.growth.is_fast() { 0.0 } else { for_restore };
         for_restore.max(for_haste).clamp(LEAST_EXCESS, MOST_EXCESS)
     }
 
     /// About what the changes since the `sealed` checkpoint will take. After a long increment they may be far fewer.
     fn next_changes(&self, cx: &Context, sealed: &Checkpoint) -> u64 {
-        let state = cx.state();
-        let cut = state.checkpoints().first_unclosed(sealed.cut().generation);
-        let input = state.retained_batch_bytes() - state.batch_bytes_from(cut);
-        // The cut's own epoch may have hardly begun.
-        let input = input + input / (cut.0 - state.first_epoch().0).max(1);
-        let share = if input < self.input_bytes { input as f64 / self.input_bytes as f64 } else { 1.0 };
-        ((sealed.change_bytes() as f64 * share) as u64).max(input)
+        let cut = cx.state().checkpoints().first_unclosed(sealed.cut().generation);
+        let share = (cut.0 - sealed.cut().epoch.0) as f64 / self.epochs.max(1) as f64;
+        let input = cx.state().retained_batch_bytes() - cx.state().batch_bytes_from(cut.next());
+        ((sealed.change_bytes() as f64 * share.min(1.0)) as u64).max(input)
     }
 
     /// How many segments the next increment should have images of, unless a full save is better. A full
@@ -125,7 +154,8 @@ impl Increments {
         let (sealed, policy) = (cx.state().checkpoint()?, &cx.config.checkpoints);
         let changes = self.next_changes(cx, sealed);
         // A chain is larger than its state. It must leave room for a full save, and take little from input.
-        let (state, excess) = (sealed.image_bytes(), sealed.bytes() - sealed.image_bytes() + changes);
+        let (state, excess) =
+            (sealed.image_bytes(), sealed.bytes() - sealed.image_bytes() + changes);
         let has_room = slack >= sealed.bytes().max(excess.saturating_mul(ROOM_ONE_IN));
         let room = (slack / ROOM_ONE_IN) as f64 / state.max(1) as f64;
         // It is steered well clear of that, since a chain with no room is replaced by a full save.

@@ -19,10 +19,10 @@ pub(crate) fn generation_to_limit(
     announcer: &Announcer,
     unsaved: &UnsavedWork,
 ) -> Option<Generation> {
-    if crate::checkpoint::knob("NOLOOK", 0.0) > 0.0 { return None; }
     let (state, view) = (cx.state(), cx.state().checkpoints());
     let saving = state.pending_checkpoint().map(|it| it.cut().generation);
-    let rank = |it: &&GenerationRecord| (saving == Some(it.generation), view.is_owner(it.generation));
+    let rank =
+        |it: &&GenerationRecord| (saving == Some(it.generation), view.is_owner(it.generation));
     let saver = cx.generations().max_by_key(rank).filter(|_| state.format() >= 19)?;
     let (unrecorded, open) = (state.announcements().unrecorded(), state.open_epoch());
     let is_long = view.limited() == Some(saver.generation)

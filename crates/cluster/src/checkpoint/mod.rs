@@ -37,7 +37,3 @@ pub(crate) use self::survivors::Survivors;
 pub(crate) use self::trimming::{Laggards, Trimming};
 pub(crate) use self::unsaved::UnsavedWork;
 pub(crate) use self::untimed::check_untimed_rework;
-pub(crate) fn knob(name: &'static str, default: f64) -> f64 {
-    thread_local!(static K: std::cell::RefCell<std::collections::BTreeMap<&'static str, f64>> = Default::default());
-    K.with(|k| *k.borrow_mut().entry(name).or_insert_with(|| std::env::var(name).map_or(default, |it| it.parse().unwrap())))
-}

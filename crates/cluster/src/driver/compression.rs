@@ -21,9 +21,10 @@ const SAMPLE_BYTES: usize = 16 << 10;
 /// Every build that can run in a cluster of this `format` can read the result.
 pub(crate) fn compress(chunk: Bytes, format: u32) -> Bytes {
     let (mut bytes, kind) = match is_compressible(&chunk) {
-        true if format >= ZSTD_SINCE_FORMAT => {
-            (zstd::bulk::compress(&chunk, ZSTD_LEVEL).expect("its buffer has room for any bytes"), ZSTD)
-        }
+        true if format >= ZSTD_SINCE_FORMAT => (
+            zstd::bulk::compress(&chunk, ZSTD_LEVEL).expect("its buffer has room for any bytes"),
+            ZSTD,
+        ),
         true => (lz4_flex::compress_prepend_size(&chunk), LZ4),
         false => (chunk.into(), PLAIN),
     };
@@ -62,7 +63,12 @@ mod tests {
         let noise = std::iter::successors(Some(1), next).map(|x| (x >> 56) as u8);
         let noise: Vec<u8> = noise.take(300_000).collect();
         let sevens = vec![7; 300_000];
-        let cases = [(vec![], 19, PLAIN), (noise, 19, PLAIN), (sevens.clone(), 18, LZ4), (sevens, 19, ZSTD)];
+        let cases = [
+            (vec![], 19, PLAIN),
+            (noise, 19, PLAIN),
+            (sevens.clone(), 18, LZ4),
+            (sevens, 19, ZSTD),
+        ];
         for (chunk, format, kind) in cases {
             let stored = compress(chunk.clone().into(), format);
             assert_eq!(stored.last(), Some(&kind));

@@ -10,7 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_dataflow::{Engine, Increment};
 use tidewater_ledger::{
-    Batch, BlobId, Cut, EpochRecord, GenerationRecord, Member, State, Ticket, Timestamp, rank_of_blob,
+    Batch, BlobId, Cut, EpochRecord, GenerationRecord, Member, State, Ticket, Timestamp,
+    rank_of_blob,
 };
 use tidewater_progress::{Epoch, Generation, Rank};
 
@@ -207,8 +208,11 @@ impl Feeder {
         let is_earlier = |it: Cut| it.generation == generation && it.epoch < epoch;
         let awaits_a_save = is_cut && view.closed_cut().is_some_and(is_earlier);
         let increment = increment_at(cx.state(), Cut { generation, epoch });
-        (epoch < view.first_unclosed(generation) && !awaits_a_save)
-            .then_some(Closed { is_cut, increment, ..closed })
+        (epoch < view.first_unclosed(generation) && !awaits_a_save).then_some(Closed {
+            is_cut,
+            increment,
+            ..closed
+        })
     }
 
     /// Feeds what is ready, as far as the next close, which it returns.

@@ -98,7 +98,8 @@ impl Checkpoints {
             return Err(Failure::Superseded);
         }
         // An epoch keeps the cut of one generation, even if that has been given up.
-        let is_taken = |epoch| context.epochs.records().get(&epoch).is_some_and(|it| it.cut_for.is_some());
+        let is_taken =
+            |epoch| context.epochs.records().get(&epoch).is_some_and(|it| it.cut_for.is_some());
         let soonest = self.view(context).first_unclosed(generation);
         let epoch = if is_taken(soonest) { context.epochs.open() } else { soonest };
         self.plan(Cut { generation, epoch }, context);
@@ -227,8 +228,18 @@ impl Checkpoints {
     }
 
     fn view<'a>(&'a self, context: &'a Context) -> CheckpointsView<'a> {
-        let &Context { ref epochs, ref catalog, generations, builds, lookahead, unrecorded, .. } = context;
-        CheckpointsView { checkpoints: self, epochs, catalog, generations, builds, lookahead, unrecorded }
+        let &Context {
+            ref epochs, ref catalog, generations, builds, lookahead, unrecorded, ..
+        } = context;
+        CheckpointsView {
+            checkpoints: self,
+            epochs,
+            catalog,
+            generations,
+            builds,
+            lookahead,
+            unrecorded,
+        }
     }
 }
 
@@ -389,7 +400,8 @@ impl<'a> CheckpointsView<'a> {
 
     /// The first epoch that the members of `generation` may not close yet, and so can still be told to cut at.
     pub fn first_unclosed(self, generation: Generation) -> Epoch {
-        let (barred, open) = (self.lookahead.first_barred(generation, self.unrecorded), self.epochs.open());
+        let (barred, open) =
+            (self.lookahead.first_barred(generation, self.unrecorded), self.epochs.open());
         barred.map_or(open, |barred| barred.min(open))
     }
 

@@ -31,7 +31,11 @@ pub fn time_a_backlog(
         producers.send_over(sim, Epoch(epoch), due, (due - sim.now()).min(PERIOD))?;
         let announced = sim.world.node(producers.nodes[0]).ledger().state().unannounced().0;
         let behind = (first + (sim.now() - origin).as_secs()).saturating_sub(announced);
-        log_progress(sim, producers.nodes[0], format_args!("epoch {epoch} is sent, {behind} behind"));
+        log_progress(
+            sim,
+            producers.nodes[0],
+            format_args!("epoch {epoch} is sent, {behind} behind"),
+        );
         if behind <= 1 {
             check_digests(sim, producers, first..announced)?;
             return Ok(sim.now() - began);
@@ -39,8 +43,10 @@ pub fn time_a_backlog(
         let is_in_time = sim.now() < began + GIVEN_UP_AFTER;
         Promise::Overload.require(is_in_time, || format!("it stays {behind} epochs behind"))?;
         // As real producers do, they vote to close an epoch only once it is open.
-        while !sim.world.all(|world, node| world.node(node).ledger().state().open_epoch().0 > epoch) {
-            Promise::Completion.require(sim.now() < began + 2 * GIVEN_UP_AFTER, || "no epoch closes".into())?;
+        while !sim.world.all(|world, node| world.node(node).ledger().state().open_epoch().0 > epoch)
+        {
+            Promise::Completion
+                .require(sim.now() < began + 2 * GIVEN_UP_AFTER, || "no epoch closes".into())?;
             sim.run_for(HURRIED_EPOCH / 10)?;
         }
         epoch += 1;

@@ -290,7 +290,9 @@ impl fmt::Display for Figures {
                  epochs, and the worst epoch took {worst:.0?}."
             )?;
         }
-        self.catching_up.iter().try_for_each(|it| writeln!(f, "The backlog took {it:.1?} to clear."))?;
+        self.catching_up
+            .iter()
+            .try_for_each(|it| writeln!(f, "The backlog took {it:.1?} to clear."))?;
         self.stall
             .iter()
             .try_for_each(|it| writeln!(f, "Freezing the largest minority cost {it:.1?}."))
