@@ -18,7 +18,7 @@ const FEWEST_SEGMENTS: u64 = 2;
 /// By how many times its state a chain may exceed that: at most, and at least while saves can hardly keep up.
 const MOST_EXCESS: f64 = 3.0;
 const EXCESS_IN_HASTE: f64 = 2.0;
-/// The excess at which a restore is quick whatever the cluster, and for which the policy's share of images holds.
+/// A shorter chain would cost more images than its restore gains. The policy's share of images is for this one.
 const LEAST_EXCESS: f64 = 0.5;
 /// A byte of input is taken to make at least so many bytes of changes.
 const LEAST_CHANGES_PER_INPUT: u64 = 2;
@@ -143,7 +143,7 @@ impl Increments {
     /// About what the changes since the `sealed` checkpoint will take. After a long increment they may be far fewer.
     fn next_changes(&self, cx: &Context, sealed: &Checkpoint) -> u64 {
         let cut = cx.state().checkpoints().first_unclosed(sealed.cut().generation);
-        let share = (cut.0 - sealed.cut().epoch.0) as f64 / self.epochs.max(1) as f64;
+        let share = cut.0.saturating_sub(sealed.cut().epoch.0) as f64 / self.epochs.max(1) as f64;
         let input = cx.state().retained_batch_bytes() - cx.state().batch_bytes_from(cut.next());
         ((sealed.change_bytes() as f64 * share.min(1.0)) as u64).max(input)
     }

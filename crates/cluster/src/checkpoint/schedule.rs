@@ -4,7 +4,8 @@
 //! whole state, so it is taken only where no increment will do, and as seldom as recovery allows: when
 //! replaying what came after the last one would take too long, or that input takes too much disk.
 //!
-//! It is planned at the open epoch, which costs no replay. But a producer may not close that epoch
+//! It is planned at the open epoch, or [within a backlog](super::lookahead), which costs no replay.
+//! But a producer may not close that epoch
 //! until its input is in. So if input waits for the checkpoint, and no close comes, it is cut earlier.
 
 use std::time::Duration;
@@ -28,7 +29,7 @@ const IDLE_FACTOR: u64 = 30;
 /// Where only increments fit, one is due before input has to wait for it: at one part in so many of the room.
 const INPUT_OF_TIGHT_ROOM_ONE_IN: u64 = 64;
 
-/// A checkpoint to plan at the open epoch.
+/// A checkpoint to plan at the first epoch that its saver cannot have closed.
 pub(crate) enum Save {
     Full(Generation),
     Increment { generation: Generation, segments: u32 },
