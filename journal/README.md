@@ -25,6 +25,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [collections](collections.md) | Sum every epoch's changes in place, in keyed state, and let only aggregates wait for a frontier. |
+| [cost-of-workers-and-bytes](cost-of-workers-and-bytes.md) | Gather small deliveries until the close, let frames share a header, and pack edges, labels, ids and probes. |
 | [early-cut-off](early-cut-off.md) | End the early part of an epoch's input before the close, so that most of its solving is done by then. |
 | [engine-modules](engine-modules.md) | Fail on any import cycle between modules, and keep digests and epoch 0 out of the engine's core. |
 | [exchange-flow-control](exchange-flow-control.md) | Pace records by a window, pause long work while queues are full, and never refuse what has arrived. |
@@ -106,7 +107,9 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [admission](admission.md) | Size a node's window by how long batches take, share it fairly, and have producers halve theirs on `429`. |
+| [bounding-a-lapse](bounding-a-lapse.md) | While memory is nearly full, the ledger holds the time of a close to a limit that the job names. |
 | [checkpoint-reserve](checkpoint-reserve.md) | Have each disk keep as much room free as the ledger holds, so that the checkpoint that frees it fits. |
+| [cold-state](cold-state.md) | Texts of ids, alerts and the stages' history leave memory for a file that is only a cache of the checkpoint. |
 | [crowded-machines](crowded-machines.md) | Copy a late batch to a second node, and keep checkpoints out of queues and caches. Keeping cores awake was much slower. |
 | [debezium-versions](debezium-versions.md) | A row's version is its place in the database's log, so the cluster ignores a repeat without anybody recognizing it. |
 | [decoding-work](decoding-work.md) | Charge a body for the bytes that it points at, and stop decoding when its request is dropped. |
@@ -140,6 +143,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 |---|---|
 | [alerts](alerts.md) | A stage after solving stores each epoch's alerts, which costs 20 to 35 ms an epoch with 100,000 flags. |
 | [beside-peers](beside-peers.md) | Time every contender with one script, on one file and the same cores, and compare every digest. |
+| [changes-beside-compaction](changes-beside-compaction.md) | An epoch's changes no longer wait for its moves, and moves cost less. They are no fewer, because no rule that we tried made fewer moves pay. |
 | [cost-of-a-change](cost-of-a-change.md) | Keep the huge pages, handle an open epoch's messages in instalments, and prefetch in bursts. |
 | [deputies](deputies.md) | Have 64 workers hold back one account's flood of changes, so that its owner handles only the first few. |
 | [fast-rings](fast-rings.md) | Keep small rings whole in one place, and large ones as ranked trees under a handle. |
@@ -147,6 +151,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [fewer-hops](fewer-hops.md) | Judge a set as soon as its boundary is zero, and send short cuts round the distributed union-find. An ordinary epoch takes 4 to 7 hops and one wait, where it took up to 21 and two, but real machines show no gain yet. |
 | [first-version](first-version.md) | Start with the smallest id as the label. Renaming the giant ring took seconds. |
 | [freeing-text-ids](freeing-text-ids.md) | A code is released by the input alone, and its text is dropped later, when no read can name it. |
+| [fresh-rings](fresh-rings.md) | A design from a blank page does an ordinary change with a sixth of the CPU and a quarter of the bytes. It has cliffs, so it stays an experiment. |
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
 | [keyed-rows](keyed-rows.md) | A key's greatest version wins, so repeats are harmless, for about 240 bytes more a link. |
 | [labels](labels.md) | Send one worker six bytes for each probed edge, so that an ordinary epoch is solved in four hops. |
@@ -181,6 +186,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [posting-alerts](posting-alerts.md) | A command posts alerts one at a time, and keeps its progress in a file. Whatever it leaves out, it names. |
 | [setting-the-time-back](setting-the-time-back.md) | Sightings lapse by the clocks, but those that a leap lapses are kept until the running time would have lapsed them. An operator can then set the time back. |
 | [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |
+| [views-language](views-language.md) | The parser, binder and evaluator of views exist as a patch, and equal PostgreSQL. No table is stored yet, and nothing is within a user's reach. |
 
 ## Measuring and testing
 

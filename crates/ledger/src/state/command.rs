@@ -214,7 +214,7 @@ pub(crate) enum Action {
     /// Limits the [lookahead](super::lookahead) of this generation, or of none.
     LimitLookahead(Option<Generation>) = 50,
     // 60 to 69: admission.
-
+    MoveTimeLimit(super::time_limit::MoveTimeLimit) = 60,
     // 72 to 79: tokens.
 
     // 80 to 89: topology and health.

@@ -15,6 +15,7 @@ crate::sections! {
         50 => lookahead: super::lookahead::Lookahead,
 
         // 60 to 69: admission.
+        60 => time_limit: Option<crate::Timestamp>,
 
         // 72 to 79: tokens.
 
