@@ -4,8 +4,9 @@ use std::time::Duration;
 
 use tidewater_dataflow::Epoch;
 
-use super::findings::{check_digests, log_progress};
+use super::findings::check_digests;
 use super::producers::{PERIOD, Producers};
+use super::progress::log_progress;
 use crate::cluster::promise::{Promise, Violation};
 use crate::cluster::random::{millis, seconds};
 use crate::cluster::simulation::Simulation;

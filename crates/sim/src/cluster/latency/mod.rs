@@ -9,6 +9,7 @@ mod findings;
 mod freeze;
 mod lost_member;
 mod producers;
+mod progress;
 mod starvation;
 mod tenants;
 mod trial;

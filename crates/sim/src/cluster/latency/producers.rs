@@ -10,7 +10,7 @@ use tidewater_dataflow::{Epoch, encode_batch};
 use tidewater_rings::{Change, LINKS};
 use tidewater_workload::{self as workload, Workload};
 
-use super::findings::log_progress;
+use super::progress::log_progress;
 use super::tenants::Tenants;
 use crate::cluster::promise::{Promise, Verdict};
 use crate::cluster::random::{Random, millis, seconds};

@@ -9,10 +9,11 @@ use tidewater_workload::{Recipe, Shape, Workload};
 
 use super::backlog::time_a_backlog;
 use super::figures::{EpochFigures, Figures, MachineFigures};
-use super::findings::{check_digests, latest_generation, log_progress};
+use super::findings::{check_digests, latest_generation};
 use super::freeze::time_a_recovery;
 use super::lost_member::time_the_loss_of_a_member;
 use super::producers::{PERIOD, Producers};
+use super::progress::log_progress;
 use super::starvation::{Role, Spell};
 use super::tenants::Tenants;
 use crate::cluster::bugs::Bug;
