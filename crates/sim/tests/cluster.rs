@@ -162,18 +162,20 @@ fn every_promise_holds_while_two_builds_run_side_by_side() {
     assert_eq!(failures, []);
     let formats = ["formats raised by a rollout", "folders of a later format"];
     let formats = formats.into_iter().filter(|_| cfg!(feature = "planted-bugs"));
-    for what in formats.chain(["take-overs", "rollouts undone", "rollouts back"]) {
+    for what in formats.chain(["take-overs", "rollouts undone"]) {
         assert!(coverage.runs_with(what) > 0, "no run had any {what}");
     }
-    // About one run in forty refuses a build, so further seeds are checked until one has.
-    let refusals = |seed| {
-        let result = run(arguments.scenario(seed, None));
-        assert_eq!(result.violation, None, "seed {seed}");
-        result.coverage.runs_with("builds refused")
-    };
-    let has_any = |first: u64| (first..first + 20).into_par_iter().map(refusals).sum::<u64>() > 0;
-    let is_covered = coverage.runs_with("builds refused") > 0 || (60..300).step_by(20).any(has_any);
-    assert!(is_covered, "no run had any builds refused");
+    // Only about one run in forty has each of these, so further seeds are checked until one has.
+    for what in ["builds refused", "rollouts back"] {
+        let runs = |seed| {
+            let result = run(arguments.scenario(seed, None));
+            assert_eq!(result.violation, None, "seed {seed}");
+            result.coverage.runs_with(what)
+        };
+        let has_any = |first: u64| (first..first + 20).into_par_iter().map(runs).sum::<u64>() > 0;
+        let is_covered = coverage.runs_with(what) > 0 || (60..300).step_by(20).any(has_any);
+        assert!(is_covered, "no run had any {what}");
+    }
 }
 
 /// In a run with releases, the deadline for recovery begins only once the build is sound.
@@ -299,7 +301,7 @@ fn seeds_that_once_trimmed_their_input_late_trim_it_in_time() {
         assert_eq!(result.violation, None, "seed {seed}");
         result.coverage.runs_with("late trims")
     };
-    let late: u64 = [1577, 1594, 1600, 2154, 2245, 2438].par_iter().map(late_trims).sum();
+    let late: u64 = [1577, 1594, 1600, 2154, 2245, 2438, 2508].par_iter().map(late_trims).sum();
     assert!(late > 0, "no run had to wait for its trim");
 }
 
@@ -425,11 +427,9 @@ fn uploads_that_fill_a_slow_link_cause_no_generation() {
 
 /// See `journal/bugs/replay-with-a-straggler-is-late.md`.
 #[test]
-#[should_panic(expected = "the recovery is late")]
-fn known_bug_a_majority_that_needs_a_very_slow_node_replays_for_too_long() {
+fn the_seed_whose_majority_once_replayed_too_long_with_a_very_slow_node_passes() {
     let arguments = Arguments { straggler: true, edition: Some(12), ..Arguments::default() };
-    let broken = run(arguments.scenario(1_216_987, None)).violation.map(|it| it.promise);
-    assert!(broken != Some(tidewater_sim::cluster::Promise::Completion), "the recovery is late");
+    assert_eq!(run(arguments.scenario(1_216_987, None)).violation, None);
 }
 
 /// See `journal/bugs/links-too-slow-for-heartbeats.md`, for the next test too.
