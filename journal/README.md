@@ -54,6 +54,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [block-operations](block-operations.md) | Each block logs logical operations on its vertices, so an epoch saves about 1% of the state, and redoing it costs a fifth of a replay. |
 | [builds](builds.md) | Let one build run at a time, named by its file's hash, and hand over behind a fence past which nothing was announced. |
 | [bulk-loads](bulk-loads.md) | Mark a bulk load in the ledger as it closes, so that no restart can cost it its checkpoint. |
+| [catching-up](catching-up.md) | Cut within a backlog, write only the images that a restore needs, and compress with zstd. |
 | [chain](chain.md) | Hash each announcement onto the last, and have clients hand it back, since only they can tell a restored cluster from a restarted one. |
 | [chains-of-increments](chains-of-increments.md) | Save what has changed every few epochs, with a rotating slice of the state. |
 | [checkpoint-age](checkpoint-age.md) | Let a node that is behind with a checkpoint stop yielding to epochs, since the slowest node sets the length of the next recovery. |
@@ -197,6 +198,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [black-box-checker](black-box-checker.md) | Check the promises from the documents alone, by recording first and judging later. |
 | [bugs-found-by-review](bugs-found-by-review.md) | Read what the simulator does not run. Two of the bugs found there lost acknowledged data. |
 | [bugs-found-by-the-simulator](bugs-found-by-the-simulator.md) | Every bug that the cluster simulator found. Most needed a machine that was half there. |
+| [cheaper-replicas-on-machines](cheaper-replicas-on-machines.md) | What `ordinary` graphs cost on 16 real machines and more, as the job and its checkpoints became cheaper. |
 | [check-of-increments-and-reads](check-of-increments-and-reads.md) | Attempts to break the seventeen fixes from outside found five bugs, which are now fixed. Thirteen runs of the audit, with 128 faults, found no loss and no wrong answer. The last two ran on ad53ca42. The check used only the documents and the programs, without the source. |
 | [checker-runs](checker-runs.md) | Not a decision: every run of that checker, with its commit, its seed and its faults. |
 | [checking-progress](checking-progress.md) | Hold every frontier against the truth, and plant bugs to test the test. |

@@ -19,15 +19,15 @@ are let. Its trace showed three causes.
   behind, its members close only two epochs past the last that is recorded. The ledger then knows, from its own state,
   an epoch that nobody has closed, and the usual commands plan their cut there.
 - **A target for the chain.** It is what a bare majority could fetch in 10 s. A chain that is shorter gets fewer images.
-  This replaces a fixed share of images, its factor for haste, and the rules for a young chain and for a state of which a
-  third changes.
+  This replaces a fixed share of images, its factor for haste, and the rules for a young chain and for a state of which
+  a third changes.
 - **zstd at level 1** replaces LZ4.
 - **A save behind a backlog is not paced** once three eighths of the limit on unsaved work are used.
 
 ## What each gains
 
-Each figure is one run. The first table is of eight local nodes with `ordinary`, seed 3, at scale 0.01 for 120 epochs, on
-four cores of a very busy machine. All but the first run fell behind for want of CPU, which itself takes images away.
+Each figure is one run. The first table is of eight local nodes with `ordinary`, seed 3, at scale 0.01 for 120 epochs,
+on four cores of a very busy machine. All but the first run fell behind for want of CPU, which itself takes images away.
 
 | | Bytes sent for checkpoints, for a change |
 |---|--:|
@@ -45,30 +45,32 @@ they leave 66% and 48%. They take in 600 and 330 MB a second.
 | A backlog of 20 epochs, seed 1: time to clear it | 29 s | 26 s | 23 s |
 | The same: input waited | 14 s | 10 s | 8 s |
 
-The backlog is `latency --machines 16 --replicas 1 --noisy --slowdown 2 --shape ordinary --weight 256 --epochs 8 --backlog 20`.
-**It misses the aim of 20 s, and seeds 2 and 3 never catch up,** before or after. Their changes take about all that the
-slowest machine can send. Lifting the pace behind a backlog gained nothing there, since the burst reaches the limit at once.
-It is meant for a backlog that grows slowly, which we have not timed.
+The backlog is `latency --machines 16 --replicas 1 --noisy --slowdown 2 --shape ordinary --weight 256 --epochs 8
+--backlog 20`. **It misses the aim of 20 s, and seeds 2 and 3 never catch up,** before or after. Their changes take
+about all that the slowest machine can send. Lifting the pace behind a backlog gained nothing there, since the burst
+reaches the limit at once. It is meant for a backlog that grows slowly, which we have not timed.
 
 ## What failed
 
 - **Other ways to agree on a closed epoch.** The leader could guess an epoch that is far enough ahead, but a late member
   would then give the cut up, and the next save would be full. A limit that always holds would tie slow disks to two
   epochs for each commit. We built neither.
-- **Hurrying any save that fell behind a line to the limit.** Input waited 36 s against 38, and a story with a member that
-  never saves had input refused.
+- **Hurrying any save that fell behind a line to the limit.** Input waited 36 s against 38, and a story with a member
+  that never saves had input refused.
 - **Deleting the early wait for input.** It changed nothing in the simulator, where the limit is reached first. Seven
   stories of repeated faults failed without it, so it stays, and so do the estimates that it uses.
-- **Scaling the expected changes by the input so far.** A cut at an epoch that has just opened has none, so it got no images.
-- **Few images for a growing state.** Only images measure the state, and the room on the disks and the admission of costly
-  rows go by that size. Six stories caught it. A state that grows by a quarter in one turn of the segments now keeps the old
-  share. With a half, three still failed.
-- **Saving more seldom** gains little, since redo logs add up. It matters only where the fewest images outweigh the changes.
+- **Scaling the expected changes by the input so far.** A cut at an epoch that has just opened has none, so it got no
+  images.
+- **Few images for a growing state.** Only images measure the state, and the room on the disks and the admission of
+  costly rows go by that size. Six stories caught it. A state that grows by a quarter in one turn of the segments now
+  keeps the old share. With a half, three still failed.
+- **Saving more seldom** gains little, since redo logs add up. It matters only where the fewest images outweigh the
+  changes.
 
 ## What is left
 
 Coding multiplies every byte by 2.3 or more, so 250 bytes for a change needs changes of under 80. Most of those of
 `ordinary` come from moving accounts. A save also ends with its slowest member, which sends as much as any other.
 
-The commands that plan a checkpoint are not merged into one. A rolling upgrade needs the old ones, and the pause is still
-the only way to cut when no close comes.
+The commands that plan a checkpoint are not merged into one. A rolling upgrade needs the old ones, and the pause is
+still the only way to cut when no close comes.

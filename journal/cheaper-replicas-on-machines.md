@@ -1,6 +1,7 @@
 # Cheaper replicas on real machines
 
-**Measuring and testing.** What `ordinary` graphs cost on 16 real machines and more, as the job and its checkpoints became cheaper.
+**Measuring and testing.** What `ordinary` graphs cost on 16 real machines and more, as the job and its checkpoints
+became cheaper.
 
 ## The first question
 

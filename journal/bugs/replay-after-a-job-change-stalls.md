@@ -4,7 +4,8 @@
 
 **How it shows.** In `cargo xtask sim cluster --edition 12 --straggler --seed 1217133`, the job is changed with no
 checkpoint, and five nodes of nine are left. The new build replays from epoch 0, and stops before epoch 7 for the 23 s
-until the run ends. Its members have stored the chunks of a cut, and the root never sends the summary. No answer is wrong.
+until the run ends. Its members have stored the chunks of a cut, and the root never sends the summary. No answer is
+wrong.
 
 **The likely cause,** from the trace and the code, and not yet confirmed. A long replay has several cuts, and a member
 closes one only once the one before is sealed. A cut is sealed only if its digest is the recorded one. The changed job
