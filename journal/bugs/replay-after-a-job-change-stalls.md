@@ -1,6 +1,6 @@
 # A long replay after a job change stalls
 
-**Open.** It was the one failure in 700 seeds of `--straggler` from 1216988.
+**Partly fixed.** It was the one failure in 700 seeds of `--straggler` from 1216988.
 
 **How it shows.** In `cargo xtask sim cluster --edition 12 --straggler --seed 1217133`, the job is changed with no
 checkpoint, and five nodes of nine are left. The new build replays from epoch 0, and stops before epoch 7 for the 23 s
@@ -12,4 +12,5 @@ closes one only once the one before is sealed. A cut is sealed only if its diges
 differs, and says so only when it has replayed up to the change. So each waits for the other. Those rules are older than
 [the latest changes to checkpoints](../catching-up.md), but the seed passes without those changes.
 
-**To try.** Have a member give up its save once its digests differ.
+**What we changed.** A member gives up such a save once its digests differ. Other changes have since given the seed
+another course, so nothing has confirmed that this is the cure. It needs a story of its own.

@@ -29,7 +29,7 @@ epochs, but that fails too:
 We did not find why the later recoveries are longer. The checkpoint grows, and its restore took 13 s at first, where the
 limit sets aside at most 10. The patch also fails ten of the stories in `unsaved_work.rs`.
 
-**Two tests conflict.** `no_epoch_is_held_back_with_over_a_minute_of_work_unsaved` requires that these same machines
+**Two tests conflict.** `no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute` requires that these same machines
 reach 60 unsaved epochs. So no limit can pass both it and the test below. Only a quicker restore and replay could.
 
 **Test.** `known_bug_machines_that_are_busy_with_packets_replay_for_longer_than_is_estimated`

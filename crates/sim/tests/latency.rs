@@ -126,20 +126,18 @@ fn machines_as_slow_as_128_real_ones_are_on_time_through_several_saves_and_the_l
 }
 
 /// Some rules begin to act only near the limit on unsaved work. Input must wait for the end of the second save.
-/// The first takes 45 epochs, or 70 if the slow machine is in the replica that saves.
 #[test]
-fn no_epoch_is_held_back_with_over_a_minute_of_work_unsaved() {
+fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
     let figures =
         run_long("--machines 16 --epochs 120 --slowdown 5 --full-saves --await-saves", 355, 470);
-    let first_wait = figures.waits.keys().next().expect("the run reaches the limit");
-    assert!(first_wait.0 > 62, "input waits too soon: {figures:#}");
+    assert!(figures.waits.keys().all(|epoch| epoch.0 > 87), "input waits too soon: {figures:#}");
     assert!(figures.waits.values().sum::<u32>() <= 40, "input waits too long: {figures:#}");
-    assert!(figures.saves >= 2 && figures.checkpoint_age() <= 85, "{figures:#}");
+    assert!(figures.saves >= 2 && (60..=85).contains(&figures.checkpoint_age()), "{figures:#}");
     assert!(figures.worst(&[Step::Apply]) <= Duration::from_millis(100), "{figures:#}");
 }
 
 /// These machines spend most of their time on packets, which the estimate of a replay leaves out. The fault
-/// comes just before input would wait.
+/// comes with a minute of epochs unsaved.
 #[test]
 #[should_panic(expected = "the recovery is late")]
 fn known_bug_machines_that_are_busy_with_packets_replay_for_longer_than_is_estimated() {

@@ -234,6 +234,11 @@ impl Saver {
         cannot_take || (!self.is_idle() && cx.now > self.progressed_at + timeouts * timeout)
     }
 
+    /// Has the ledger drop the checkpoint.
+    pub fn give_up(&mut self) {
+        self.is_giving_up = true;
+    }
+
     fn is_idle(&self) -> bool {
         self.storing.is_empty() && self.failed.is_empty()
     }
