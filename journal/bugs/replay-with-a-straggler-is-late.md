@@ -9,5 +9,4 @@ a majority. The replay starts 8 s after the faults end, and is still going 22 s 
 **The cause.** The other two nodes had computed 21 unsaved epochs quickly, and more had closed during the faults. With
 the straggler each of the 21 took 0.85 s. The bound on the replay goes by what the epochs took before.
 
-**No test shows it now.** Since [checkpoints changed](../catching-up.md), that seed takes another course and recovers in
-14 s. The cause remains, but the 700 seeds after it did not show it.
+**The test** is `known_bug_a_majority_that_needs_a_very_slow_node_replays_for_too_long`.
