@@ -61,7 +61,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [checkpoints](checkpoints.md) | Save the whole state after every 1.5 s of work, in the quiet part of each second. |
 | [checkups](checkups.md) | A minority that fails one small test loses its workers, whatever the load. |
 | [cluster-modules](cluster-modules.md) | Sort the cluster crate by responsibility, and keep three kinds of relay. |
-| [early-elections](early-elections.md) | Followers that measure their leader's gaps can replace it in 0.4 s, with no more needless elections than today. That is a patch, and not yet in the product. |
+| [early-elections](early-elections.md) | Followers that measure their leader's gaps replace it in 0.4 s, and nodes tell clients when they may have been cut off. That is a patch, and not yet in the product, since one fault seed fails with it. |
 | [finding-damage](finding-damage.md) | Keep a copy of the log's latest write, watch the files' fingerprints, and doubt every fragment at the first sign of damage. |
 | [flow-control](flow-control.md) | Pace senders by what receivers have finished, probe behind the data, and give up only what has stalled. |
 | [forming](forming.md) | Form a cluster only on command. Lifting the limit on growth then uncovered two forks that it had hidden. |
@@ -152,7 +152,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [fewer-hops](fewer-hops.md) | Judge a set as soon as its boundary is zero, and send short cuts round the distributed union-find. An ordinary epoch takes 4 to 7 hops and one wait, where it took up to 21 and two, but real machines show no gain yet. |
 | [first-version](first-version.md) | Start with the smallest id as the label. Renaming the giant ring took seconds. |
 | [freeing-text-ids](freeing-text-ids.md) | A code is released by the input alone, and its text is dropped later, when no read can name it. |
-| [fresh-rings](fresh-rings.md) | A design from a blank page does an ordinary change with a sixth of the CPU and a quarter of the bytes. It has cliffs, so it stays an experiment. |
+| [fresh-rings](fresh-rings.md) | A design from a blank page does an ordinary change with a sixth of the CPU and a quarter of the bytes. Bounded trees remove its stalls on most awkward shapes, but its top is still one thread. |
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
 | [keyed-rows](keyed-rows.md) | A key's greatest version wins, so repeats are harmless, for about 240 bytes more a link. |
 | [labels](labels.md) | Send one worker six bytes for each probed edge, so that an ordinary epoch is solved in four hops. |
@@ -168,6 +168,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [rings-tail](rings-tail.md) | Dissolve a ring in three hops, send a loss straight to one piece, and hurry deep losses after the close. |
 | [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |
 | [segments](segments.md) | Solve a small graph of connected groups, so that an epoch's cost follows its changes. It replaced the ranked trees, though ordinary days are slower. |
+| [shipping-ghosts](shipping-ghosts.md) | Build the design as a new crate behind nearly the same interface, in six packages, and swap it in with one commit. This is a plan, and none of it is built. |
 | [stages-around-the-rings](stages-around-the-rings.md) | Changes go straight to the rings, and an optional stage corrects the sums of the pairs that are sighted or may not connect. |
 | [working-ahead](working-ahead.md) | The stages guess what only the close can tell, and put it right afterwards. |
 
