@@ -115,13 +115,15 @@ pub(crate) enum Activity {
     Idle,
 }
 
-/// The measurements behind the forecast. Sizes are in bytes, and all but the first five are for
+/// The measurements behind the forecast. Sizes are in bytes, and all but the first six are for
 /// one worker.
 pub(crate) struct Memory {
     budget: u64,
     used: u64,
-    /// The smallest that the process has been, once it has been measured.
-    empty: Option<u64>,
+    /// The part of that which is the program's own file. It grows as code first runs, and no close multiplies it.
+    program: u64,
+    /// The smallest that the rest has been, once it has been measured.
+    least: Option<u64>,
     ledger: u64,
     /// The latest sizes of the process.
     recent: [u64; SNAPSHOT_MEASUREMENTS],
@@ -216,7 +218,8 @@ impl Memory {
         Memory {
             budget,
             used: 0,
-            empty: None,
+            program: 0,
+            least: None,
             ledger: 0,
             recent: [u64::MAX; SNAPSHOT_MEASUREMENTS],
             workers: workers.into(),
@@ -230,9 +233,9 @@ impl Memory {
         }
     }
 
-    pub fn set_used(&mut self, used: u64, state: &State, config: &ledger::Config) {
-        self.used = used;
-        self.empty = Some(self.empty().min(used));
+    pub fn set_used(&mut self, [used, program]: [u64; 2], state: &State, config: &ledger::Config) {
+        (self.used, self.program) = (used, program.min(used));
+        self.least = Some(self.least.unwrap_or(used).min(used - self.program));
         self.recent.rotate_right(1);
         self.recent[0] = used;
         let sudden = used - self.recent.into_iter().fold(used, u64::min);
@@ -261,7 +264,7 @@ impl Memory {
     }
 
     fn empty(&self) -> u64 {
-        self.empty.unwrap_or(self.used)
+        self.least.map_or(self.used, |least| least + self.program)
     }
 
     /// Bases the forecast on this node's own workers, just after the process has been measured.

@@ -34,7 +34,7 @@ use crate::engine_runner::EngineRunner;
 use crate::events::{Answer, Event, Events, Inspection};
 use crate::gateway::{Health, View};
 use crate::metrics::{Metrics, Readings};
-use crate::os::{MemoryGauge, SnapshotWatch, overflowed_generation, thread_cpu_micros};
+use crate::os::{MemoryGauge, SnapshotWatch, Used, overflowed_generation, thread_cpu_micros};
 use crate::saturation::Saturation;
 use crate::threads::ThreadPool;
 use crate::timings::{COUNT_PACKETS_EVERY, MEASURE_MACHINE_EVERY, MEASURE_MEMORY_EVERY};
@@ -102,8 +102,8 @@ impl Control {
                 measure_memory_at = self.now() + MEASURE_MEMORY_EVERY;
                 self.trace.measure_machine();
                 self.node.set_stolen_time(self.cpu.latest().stolen_percent);
-                if let Some(bytes) = self.gauge.used_bytes() {
-                    self.node.set_used_memory(bytes);
+                if let Some(Used { bytes, program }) = self.gauge.used() {
+                    self.node.set_used_memory(bytes, program);
                 }
             }
             if self.now() >= measure_machine_at {

@@ -684,7 +684,7 @@ impl Machine {
         let held =
             setup.map_or(0, |it| it.placement.iter().filter(|&&rank| rank == it.rank).count());
         let used = process_bytes + held as u64 * worker_bytes;
-        self.node.iter_mut().for_each(|node| node.set_used_memory(used));
+        self.node.iter_mut().for_each(|node| node.set_used_memory(used, 0));
     }
 
     fn step(&mut self, now: Duration, expected: Option<&[u64]>) -> Vec<(NodeId, Packet)> {

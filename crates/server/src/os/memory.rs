@@ -17,6 +17,12 @@ pub(crate) struct MemoryGauge {
     process: Pid,
 }
 
+pub(crate) struct Used {
+    pub bytes: u64,
+    /// Those of them that are mapped from the program's file and its libraries, if the system tells.
+    pub program: u64,
+}
+
 impl MemoryGauge {
     pub(crate) fn new() -> Result<MemoryGauge> {
         let system = System::new().context("cannot ask the system about memory")?;
@@ -24,13 +30,17 @@ impl MemoryGauge {
     }
 
     /// The process's resident size. It leaves out the page cache, which the kernel can take back.
-    pub(crate) fn used_bytes(&mut self) -> Option<u64> {
+    pub(crate) fn used(&mut self) -> Option<Used> {
         // The control thread asks, and `sysinfo` would open five files each time.
         let status = STATUS.read().unwrap_or_default();
-        let kibibytes = status.lines().find_map(|it| it.strip_prefix("VmRSS:")?.strip_suffix("kB"));
-        (kibibytes.and_then(|it| it.trim().parse().ok()).map(|it: u64| it << 10))
-            .or_else(|| self.refresh(self.process).map(sysinfo::Process::memory))
-            .filter(|&bytes| bytes > 0)
+        let field = |name: &str| {
+            let kibibytes = status.lines().find_map(|it| it.strip_prefix(name)?.strip_suffix("kB"));
+            kibibytes.and_then(|it| it.trim().parse().ok()).map(|it: u64| it << 10)
+        };
+        let whole = field("VmRSS:");
+        let program = whole.zip(field("RssAnon:")).map_or(0, |it| it.0.saturating_sub(it.1));
+        let bytes = whole.or_else(|| self.refresh(self.process).map(sysinfo::Process::memory));
+        bytes.filter(|&bytes| bytes > 0).map(|bytes| Used { bytes, program })
     }
 
     /// The limit of this process's cgroup, or its share of the machine if that is less. A limit that
@@ -126,7 +136,8 @@ mod tests {
     fn the_gauge_sees_memory_that_is_in_use_and_finds_a_budget() {
         let (mut gauge, config) = (MemoryGauge::new().unwrap(), Config::for_tests(1, "".as_ref()));
         let held = std::hint::black_box(vec![1u8; 64 << 20]);
-        let used = gauge.used_bytes().unwrap();
+        let Used { bytes, program } = gauge.used().unwrap();
+        let used = bytes - program;
         let budget = gauge.default_budget(&config, &config.nodes[0]);
         assert!(held.len() as u64 <= used && used < budget && budget < u64::MAX, "{used} {budget}");
     }
