@@ -36,6 +36,8 @@ pub struct Releases {
     abandoned: Option<Build>,
     /// When that build was last seen to be the current one, and flawed or failing its trial.
     abandoned_flaw_seen_at: Duration,
+    /// How often another build has become the current one.
+    changes: u32,
     random: Random,
 }
 
@@ -56,6 +58,7 @@ impl Releases {
             request: None,
             abandoned: None,
             abandoned_flaw_seen_at: Duration::ZERO,
+            changes: 0,
             random,
         }
     }
@@ -191,6 +194,7 @@ impl Releases {
             self.request.take_if(|request| request.build == builds.current);
             timeline.insert(first_epoch.max(builds.job_since), (builds.current, release));
         }
+        self.changes += u32::from(builds.current != before.current);
         builds.current != before.current
     }
 
@@ -234,6 +238,10 @@ impl Releases {
             }
         }
         Ok(())
+    }
+
+    pub fn changes(&self) -> u32 {
+        self.changes
     }
 
     /// Until when a flawed build has run because of an upgrade that was abandoned while in doubt.

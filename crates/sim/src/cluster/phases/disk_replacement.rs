@@ -42,7 +42,12 @@ pub fn replace_every_disk(sim: &mut Simulation) -> Verdict {
 
 fn await_readiness_of(sim: &mut Simulation, down: &[NodeId]) -> Verdict {
     let deadline = sim.now() + REBUILT_WITHIN + sim.world.scenario.extra_time();
+    // An upgrade that was left in doubt may take effect only now. Nodes of the old build are then right not to be ready.
+    let changes = sim.operator.releases.changes();
     let unready_bystander = |sim: &Simulation| {
+        if sim.operator.releases.changes() != changes {
+            return None;
+        }
         let mut bystanders = sim.world.members.all().into_iter().filter(|it| !down.contains(it));
         bystanders.find_map(|node| Some((node, sim.world.readiness(node)?.err()?)))
     };
