@@ -213,6 +213,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [outside-check-of-jobs-and-files](outside-check-of-jobs-and-files.md) | In 71 runs with 404 faults on one machine, and one run on 16, no acknowledged batch was lost and no answer was wrong. Promise 5 was broken twice on the 16 machines. The check used only the documents and programs. |
 | [outside-check-of-rollbacks-and-alerts](outside-check-of-rollbacks-and-alerts.md) | In 33 runs with 398 faults, no acknowledged batch was lost, and no digest or ring was wrong. The check found three bugs, which are now fixed. One of them lost alerts on their way to Kafka. The check used only the documents and the program, without the source. Its last runs were on dd19842b. |
 | [outside-check-of-upgrades-and-tokens](outside-check-of-upgrades-and-tokens.md) | In 43 runs with about 250 faults, no acknowledged batch was lost, no answer was wrong, no secret leaked and no job failed. The last 14 runs were on 99a5f20d. The check used only the documents and the program. |
+| [outside-check-of-working-ahead](outside-check-of-working-ahead.md) | In 30 runs with 314 faults on one machine, an independent test found no lost batch and no wrong answer. The last six runs were on 07e7d74d, with two fresh seeds. Its model follows the documents alone. |
 | [outside-check-on-machines](outside-check-on-machines.md) | Check the promises from outside while real machines lose power and their clocks jump. |
 | [promises](promises.md) | Not a decision: every promise, the checks of it, and their latest results. |
 | [quick-gains-on-128-machines](quick-gains-on-128-machines.md) | Measure on the target's cluster what the changes to the pause, the roles, the solve and the checkpoints have gained. |

@@ -11,7 +11,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
-| [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines fails by 4 ms |
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
@@ -69,6 +68,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-false-leap-lapsed-sightings-for-good](a-false-leap-lapsed-sightings-for-good.md) | A false leap of the clocks lapsed sightings for good |
+| [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
 | [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
 | [a-later-row-lost-to-an-earlier-one](a-later-row-lost-to-an-earlier-one.md) | An unlink or a clearing lost to a row that was acknowledged before it |
@@ -574,6 +574,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [tests-of-the-server-draw-the-same-port](tests-of-the-server-draw-the-same-port.md) | Two of the server's tests now and then drew the same port |
 | [text-ids-are-never-freed](text-ids-are-never-freed.md) | Text ids are never freed |
 | [the-console-hid-alerts](the-console-hid-alerts.md) | The console hid alerts, and opened the wrong one |
+| [the-programs-pages-counted-as-state](the-programs-pages-counted-as-state.md) | The program's own pages counted as the job's state |
 | [the-readmes-first-commands-failed](the-readmes-first-commands-failed.md) | The README's first commands failed |
 | [the-write-token-owned-no-producers](the-write-token-owned-no-producers.md) | `write.token` owned no producers |
 | [thin-link-holds-up-a-large-epoch](thin-link-holds-up-a-large-epoch.md) | A member on a thin link holds up a large epoch |
