@@ -57,7 +57,7 @@ release upgraded. We did not confirm that any run was far enough behind to be cu
 
 | Test | Change | Verdict |
 |---|---|---|
-| The simulator's replacement of disks | Once another build becomes current during a replacement, no bystander has to stay ready until it ends. | **Slightly weaker.** The old check was wrong for nodes of the old build, but the new one excuses every node, for any reason. All must still be ready by the deadline, and other replacements are checked as before. It should excuse only the old build. |
+| The simulator's replacement of disks | Once another build becomes current during a replacement, no bystander has to stay ready until it ends. | **Slightly weaker.** The old check was wrong for nodes of the old build, but the new one excuses every node, for any reason. All must still be ready by the deadline, and other replacements are checked as before. It should excuse only the old build. Its author then narrowed it to nodes that name the wrong build or have restarted. |
 | `a_lapse_takes_full_nodes_past_their_memory.py` | It closes at each limit that the cluster names, and has one more case. | As strict about memory. It follows a documented change, and does not bound how long the steps take. |
 | `no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute` | A draft loosened two bounds. | We objected, and it is unchanged. |
 | `known_bug_machines_that_are_busy_with_packets_…` | The fault comes after 60 epochs, not 50. | The bound is the same. It only shows an open bug, which its author saw at 50 too. |

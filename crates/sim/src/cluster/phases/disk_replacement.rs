@@ -4,7 +4,7 @@
 //! It checks readiness both ways. A node that says that it is ready must be as good as a sound one,
 //! and a node that nothing has been done to must stay ready, even while the leader is the one down.
 
-use tidewater_cluster::NodeId;
+use tidewater_cluster::{NodeId, NotServing, Unready};
 
 use super::repair::REBUILT_WITHIN;
 use crate::cluster::promise::{Promise, Verdict};
@@ -42,14 +42,18 @@ pub fn replace_every_disk(sim: &mut Simulation) -> Verdict {
 
 fn await_readiness_of(sim: &mut Simulation, down: &[NodeId]) -> Verdict {
     let deadline = sim.now() + REBUILT_WITHIN + sim.world.scenario.extra_time();
-    // An upgrade that was left in doubt may take effect only now. Nodes of the old build are then right not to be ready.
+    // An upgrade that was left in doubt may take effect only now. Each node must then restart with the new build.
     let changes = sim.operator.releases.changes();
+    let starts = Vec::from_iter(sim.world.machines.iter().map(|it| it.starts));
+    let is_upgrading = |sim: &Simulation, (node, why): &(NodeId, Unready)| {
+        sim.operator.releases.changes() != changes
+            && (matches!(why, Unready::NotServing(NotServing::WrongBuild(_)))
+                || sim.world.machines[node.index()].starts != starts[node.index()])
+    };
     let unready_bystander = |sim: &Simulation| {
-        if sim.operator.releases.changes() != changes {
-            return None;
-        }
-        let mut bystanders = sim.world.members.all().into_iter().filter(|it| !down.contains(it));
-        bystanders.find_map(|node| Some((node, sim.world.readiness(node)?.err()?)))
+        let bystanders = sim.world.members.all().into_iter().filter(|it| !down.contains(it));
+        let unready = |node| Some((node, sim.world.readiness(node)?.err()?));
+        bystanders.filter_map(unready).find(|it| !is_upgrading(sim, it))
     };
     sim.wait_until(deadline, "every node to be ready again", |sim| {
         sim.world.all(is_ready) || unready_bystander(sim).is_some()
