@@ -1,6 +1,7 @@
 # Catching up, and fewer images
 
 **Durability and recovery.** Cut within a backlog, write only the images that a restore needs, and compress with zstd.
+That is `experiments/catching-up.patch`, and not yet in the product.
 
 ## The problem
 
@@ -34,7 +35,7 @@ on four cores of a very busy machine. All but the first run fell behind for want
 | Before [the lean chain](lean-chain.md) | 1,545 |
 | With it | 1,037 |
 | With a first form of the target, which ignored growth | 568 |
-| As shipped, with the rule for growth and with zstd | 696, and 864 on a fresh seed |
+| The whole patch, with the rule for growth and with zstd | 696, and 864 on a fresh seed |
 
 **That misses the aim of 250.** On the chunks of that graph, LZ4 leaves 67% of an increment and zstd 54%. Of a full save
 they leave 66% and 48%. They take in 600 and 330 MB a second.
@@ -66,6 +67,14 @@ reaches the limit at once. It is meant for a backlog that grows slowly, which we
   keeps the old share. With a half, three still failed.
 - **Saving more seldom** gains little, since redo logs add up. It matters only where the fewest images outweigh the
   changes.
+
+## Why it has not shipped
+
+It fails the guard on 128 slow machines. The median falls to 179 ms, with 12 saves in place of 7, and every epoch but
+one takes under 250 ms. But epoch 49 takes 343, against a bound of 300. That epoch had no extra round. An increment of
+1.3 GB was being sent across its close, and storing, solving and announcing were all slow. We suspect that the members'
+budgets overshoot together at the slowest machine, but have not shown it. All the other Rust tests passed with the
+patch, and so did the reproductions, the checker and [an independent test](outside-check-of-working-ahead.md).
 
 ## What is left
 

@@ -21,6 +21,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
 | [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
 | [refused-sightings-raise-no-alarm](refused-sightings-raise-no-alarm.md) | Refused sightings raise no alarm while links are taken |
+| [replay-after-a-job-change-stalls](replay-after-a-job-change-stalls.md) | A long replay after a job change stalls |
 | [replay-is-slower-than-its-estimate](replay-is-slower-than-its-estimate.md) | Machines that are busy with packets replay for longer than is estimated |
 | [replay-with-a-straggler-is-late](replay-with-a-straggler-is-late.md) | A replay with a straggler is late |
 | [the-checker-recovers-late-on-a-starved-host](the-checker-recovers-late-on-a-starved-host.md) | The checker's clusters recover late on a starved host |
@@ -45,7 +46,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
 | [progress-bar-hides-a-used-iterator](progress-bar-hides-a-used-iterator.md) | Python resent a wrapped iterator without its rows |
-| [replay-after-a-job-change-stalls](replay-after-a-job-change-stalls.md) | A long replay after a job change stalls |
 | [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |

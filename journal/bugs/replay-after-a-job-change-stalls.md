@@ -1,6 +1,7 @@
 # A long replay after a job change stalls
 
-**Partly fixed.** It was the one failure in 700 seeds of `--straggler` from 1216988.
+**Open.** It was the one failure in 700 seeds of `--straggler` from 1216988, with an early form of
+`experiments/catching-up.patch`.
 
 **How it shows.** In `cargo xtask sim cluster --edition 12 --straggler --seed 1217133`, the job is changed with no
 checkpoint, and five nodes of nine are left. The new build replays from epoch 0, and stops before epoch 7 for the 23 s
@@ -10,7 +11,7 @@ wrong.
 **The likely cause,** from the trace and the code, and not yet confirmed. A long replay has several cuts, and a member
 closes one only once the one before is sealed. A cut is sealed only if its digest is the recorded one. The changed job
 differs, and says so only when it has replayed up to the change. So each waits for the other. Those rules are older than
-[the latest changes to checkpoints](../catching-up.md), but the seed passes without those changes.
+[that patch](../catching-up.md), but the seed passes without it.
 
-**What we changed.** A member gives up such a save once its digests differ. Other changes have since given the seed
+**In the patch,** a member gives up such a save once its digests differ. Other changes have since given the seed
 another course, so nothing has confirmed that this is the cure. It needs a story of its own.

@@ -9,7 +9,6 @@ mod budget;
 pub(crate) mod cost;
 mod increments;
 mod load_order;
-mod lookahead;
 mod recovery_cost;
 mod replay_cuts;
 mod restorer;
@@ -24,8 +23,6 @@ mod unsaved;
 mod untimed;
 
 pub(crate) use self::budget::Budget;
-pub(crate) use self::increments::Pressure;
-pub(crate) use self::lookahead::generation_to_limit;
 pub(crate) use self::recovery_cost::Pace;
 pub(crate) use self::replay_cuts::replay_cuts;
 pub(crate) use self::restorer::Restorer;

@@ -28,7 +28,6 @@ mod generations;
 mod holds;
 pub(crate) mod leaps;
 mod lifetimes;
-mod lookahead;
 mod manifest;
 mod members;
 mod name_allowance;
@@ -500,8 +499,7 @@ impl State {
     /// What else there is to know about those two.
     pub fn checkpoints(&self) -> CheckpointsView<'_> {
         let Self { checkpoints, epochs, catalog, generations, builds, .. } = self;
-        let (lookahead, unrecorded) = (self.sections.lookahead, self.announcements.unrecorded());
-        CheckpointsView { checkpoints, epochs, catalog, generations, builds, lookahead, unrecorded }
+        CheckpointsView { checkpoints, epochs, catalog, generations, builds }
     }
 
     /// How much input there is after the sealed checkpoint, before coding.
@@ -709,7 +707,6 @@ impl State {
             &mut checkpoints::Context {
                 format: self.format,
                 unrecorded: self.announcements.unrecorded(),
-                lookahead: self.sections.lookahead,
                 epochs,
                 catalog,
                 generations,
