@@ -73,6 +73,9 @@ pub(crate) struct Checkups {
     /// Whether checkups carry ballast, and whether load could explain a slow link, as of the last tick.
     tests_links: bool,
     is_load: bool,
+    /// When ballast was last sent, and the least that any has taken. The ballast itself can fill a link, and so end
+    /// the tests for a moment. This outlasts that, which the records' times do not.
+    ballast: (Duration, Option<Duration>),
     failed: BTreeMap<NodeId, Finding>,
 }
 
@@ -90,6 +93,7 @@ pub(crate) enum Finding {
 #[derive(Default)]
 struct Record {
     sent_at: Option<Duration>,
+    ballast_sent_at: Option<Duration>,
     /// When the oldest that is unanswered was sent.
     awaited_since: Option<Duration>,
     /// What the latest two took, the latest first.
@@ -125,6 +129,9 @@ impl Checkups {
         };
         record.awaited_since = record.sent_at.filter(|last| last.as_micros() > sent_at.as_micros());
         record.took = [Some(now - sent_at), record.took[0]];
+        if record.ballast_sent_at.is_some_and(|it| it.as_micros() == sent_at.as_micros()) {
+            self.ballast.1 = Some(self.ballast.1.unwrap_or(Duration::MAX).min(now - sent_at));
+        }
         let before = std::mem::replace(&mut record.stalled, stalled);
         if stalled < before && self.moves.0 == 0 {
             self.note_step(before, now);
@@ -166,7 +173,7 @@ impl Checkups {
         self.records.retain(|node, _| nodes.binary_search(node).is_ok());
         if nodes.len() <= majority {
             self.records.clear();
-            self.unanswered = 0;
+            (self.unanswered, self.ballast.1) = (0, None);
             self.began_at = cx.now;
             return;
         }
@@ -205,6 +212,10 @@ impl Checkups {
         if cx.now < self.sent_at + wait.max(LINK_SHARE_ONE_IN * quickest) {
             return;
         }
+        let (last, took) = self.ballast;
+        if bytes > 0 && took.is_some_and(|it| cx.now < last + LINK_SHARE_ONE_IN * it) {
+            return;
+        }
         // A deputy needs the others only to compare a slow leader with.
         let leader = cx.ledger.leader().filter(|&it| it != cx.node());
         let is_quick =
@@ -217,6 +228,9 @@ impl Checkups {
         let Some((_, node, record)) = next.filter(|it| it.0 <= cx.now) else { return };
         (self.sent_at, self.unanswered) = (cx.now, self.unanswered + 1);
         record.sent_at = Some(cx.now);
+        if bytes > 0 {
+            (self.ballast.0, record.ballast_sent_at) = (cx.now, Some(cx.now));
+        }
         record.awaited_since.get_or_insert(cx.now);
         record.slow.iter_mut().for_each(|(_, retests)| *retests += 1);
         let (sent_micros, ballast) = (cx.now.as_micros() as u64, vec![0; bytes]);
