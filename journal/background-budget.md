@@ -118,5 +118,6 @@ seed run differently, and it trims in time. The fix has run only in the simulato
 
 A late trim loses nothing, and is no bug by itself: input is kept for longer. The check counts epochs, which are very
 short in these runs, while a save is paced by the clock. `seeds_that_once_trimmed_their_input_late_trim_it_in_time`
-wants at least one run to be late only so that its bound of 30 s is put to the test. Three of the six still are, by 5 to
-25 s.
+wants at least one run to be late only so that its bound of 30 s is put to the test. Smaller checkpoints left none of
+1,500 seeds late by the count of epochs. So the bound now applies to every run that has yet to trim, and two of that
+test's seeds wait 24 and 25 s.

@@ -33,7 +33,7 @@ pub fn repair_everything(sim: &mut Simulation) -> Verdict {
 }
 
 /// Whether the ledger still has `epoch`, though enough epochs for two checkpoints have followed it.
-pub fn is_trim_overdue(sim: &Simulation, epoch: Epoch) -> bool {
+fn is_trim_overdue(sim: &Simulation, epoch: Epoch) -> bool {
     let due = epoch.0 + 2 * sim.world.scenario.config.checkpoints.every_epochs + 10;
     sim.history.open.0 >= due && sim.audit.first_epoch() <= epoch
 }

@@ -14,7 +14,7 @@ use tidewater_cluster::NodeId;
 use tidewater_dataflow::Epoch;
 
 use super::completion::finish_everything;
-use super::repair::{bring_everything_back, is_trim_overdue};
+use super::repair::bring_everything_back;
 use super::script::play;
 use crate::cluster::history::check_outputs;
 use crate::cluster::promise::{Verdict, Violation};
@@ -34,7 +34,7 @@ const SLOWEST_INFORMED_OF_A_MINORITY: Duration = seconds(12);
 pub fn resume_a_machine(sim: &mut Simulation) -> Verdict {
     let epoch = sim.history.open;
     bring_everything_back(sim)?;
-    if is_trim_overdue(sim, epoch) {
+    if sim.audit.first_epoch() <= epoch {
         check_late_trim(sim, epoch)?;
     }
     let mut snapshot = play_again(sim)?;
