@@ -23,3 +23,14 @@ feed. Their digests were not checked. CPU and bytes include the end of the load'
 - Solving took 300 to 500 ms. A worker could send only 16,384 probes ahead, whatever its size, and with 64 workers each
   had eight times its usual share. We had only ever counted rounds with small workers.
 - One step of a save held a worker's thread for up to 200 ms.
+
+## The second question
+
+Changes are now applied beside compaction, the probes sent ahead follow a worker's size, and saves are smaller. Do the
+same 16 machines keep up with seed 8101 at scale 1? If not, do they at scale 0.5?
+
+## The third question
+
+What are p50 and p99 on `ordinary` at scale 1, on 128 machines with default settings, and what is on the critical path?
+How long is the stall after the largest minority is lost? The target is set at that size, and one machine cannot show
+what it costs to wait for the slowest of 128.
