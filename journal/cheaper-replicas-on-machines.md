@@ -30,7 +30,8 @@ Changes are now applied beside compaction, the probes sent ahead follow a worker
 same 16 machines keep up with seed 8101 at scale 1? If not, do they at scale 0.5?
 
 **They keep up at scale 0.5, but not at scale 1.** These are single runs of `04848702` in the `quick` profile, with one
-replica of 64 workers. All 120 digests were right. CPU and bytes again include the end of the load's save.
+replica of 64 workers. That commit has what is now `experiments/catching-up.patch`. All 120 digests were right. CPU and
+bytes again include the end of the load's save.
 
 | Scale | Load, s | The first two, ms | p50 / worst, ms | Over 300 ms, of 60 | µs a change | Bytes a change: job; checkpoints |
 |--:|--:|--:|--:|--:|--:|--:|

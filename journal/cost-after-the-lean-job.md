@@ -5,9 +5,10 @@ of the bytes. The aims are still missed, by two to four times.
 
 ## The method
 
-We compared a7304482, from before the job and its checkpoints were made leaner, with 07e7d74d. The two took turns on a
-machine of 32 AMD EPYC cores that ran nothing else, though its host had other tenants. Each ran three times, with no
-warm-up. The seeds were drawn at random, and the script is the same in both commits.
+We compared a7304482, from before the job and its checkpoints were made leaner, with 07e7d74d, which has what is now
+`experiments/catching-up.patch`. The two took turns on a machine of 32 AMD EPYC cores that ran nothing else, though its
+host had other tenants. Each ran three times, with no warm-up. The seeds were drawn at random, and the script is the
+same in both commits.
 
 ```sh
 cargo build --release -p tidewater-program -p tidewater-sim

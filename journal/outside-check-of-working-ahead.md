@@ -71,3 +71,12 @@ release upgraded. We did not confirm that any run was far enough behind to be cu
 | The console's and look-ups' tests | They follow new selectors, sentences and the column `muted`. | No fault test is weaker. |
 | 4ebe5d7f | A guard bounds the median again, and an archive's test restores without waiting for a second backup. | Stricter |
 | f162f4b0, 42a3bd3f and 8f28f584 | They count two new routes, allow the id `TRUE`, and scrape one node in each zone. A test of Kafka after a restore names its token `admin-2`. | As strict. That token still has other rights, but shares its owner, so the test no longer covers another owner after a restore. |
+
+## After the last fixes
+
+A second independent test ran the same check on 3e779817, which lacks `experiments/catching-up.patch`, with the fresh
+seed 13271013. In 42 faults, 935 digests and 14,372 reads it found no violation, and the slowest recovery took 7.1 s.
+
+It found the new check of late trims stricter, though any wait now counts as late. It found the narrowed check of
+replaced disks still slightly weaker than the first: after a change of build, a node that has restarted is excused for
+any reason until that replacement ends.

@@ -1,6 +1,6 @@
 # Checkups took more than their share of a slow link
 
-**Fixed.**
+**Partly fixed.**
 
 **How it showed.** `cargo xtask sim cluster --edition 8 --overload --seed 482` went just over its budget for messages.
 On links of 0.8 MB/s, three nodes had sent 7.9 MB of ballast and echoes in 11 s.
@@ -11,5 +11,9 @@ by, and so with no wait.
 
 **Fix.** The least time that any ballast has taken is kept for as long as the epoch is overdue. That run's messages fell
 from 56.6 MB to 54.8. The first few checkups still go before any has been answered.
+
+**What remains.** A second reader saw that the least time includes the leader's checkup of itself, which takes none.
+Once that is answered, the new limit does nothing. It should leave that one out. And if only a slow node has answered,
+the wait is long, and holds back the checkups of stalled workers too. Those should go on without ballast.
 
 **Test.** `seeds_that_once_failed_with_finite_resources_pass`, unchanged.
