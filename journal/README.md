@@ -204,7 +204,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [checker-runs](checker-runs.md) | Not a decision: every run of that checker, with its commit, its seed and its faults. |
 | [checking-progress](checking-progress.md) | Hold every frontier against the truth, and plant bugs to test the test. |
 | [checks-of-the-fixes](checks-of-the-fixes.md) | Not a decision: each independent check of the promises since cef0337, with its violations. |
-| [cost-after-the-lean-job](cost-after-the-lean-job.md) | On two fresh `ordinary` seeds a change takes a quarter less CPU, and its checkpoints a third of the bytes. The aims are still missed, by two to four times. |
+| [cost-after-the-lean-job](cost-after-the-lean-job.md) | On two fresh `ordinary` seeds a change takes a sixth less CPU, and its checkpoints a quarter fewer bytes. A patch that has not shipped gains as much again, or more. The aims are missed either way. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Add up what the fixes for lost data and stalls cost in latency, disk and formats. |
 | [epoch-trace](epoch-trace.md) | Every node always records what it does, and one command finds an epoch's critical path. |
 | [finite-resources](finite-resources.md) | Give the simulator links, disks and processors that run out, and check that they are busy with work that is needed. |

@@ -1,7 +1,7 @@
 # What a change costs after the lean job
 
-**Measuring and testing.** On two fresh `ordinary` seeds a change takes a quarter less CPU, and its checkpoints a third
-of the bytes. The aims are still missed, by two to four times.
+**Measuring and testing.** On two fresh `ordinary` seeds a change takes a sixth less CPU, and its checkpoints a quarter
+fewer bytes. A patch that has not shipped gains as much again, or more. The aims are missed either way.
 
 ## The method
 
@@ -58,6 +58,24 @@ also gave the highest CPU and memory, and the low end of the bytes for checkpoin
 909 s in all for their host, against 2 to 27 s in each of the other five rounds. So other tenants are the likely cause.
 But a7304482 met no such round, so we cannot say how it would have fared. The other two rounds had a p50 below any of
 a7304482's on the same seed. The ranges of latency overlap, and we did not run again.
+
+## Without the patch
+
+The product has 3e779817's code, which lacks [the patch](catching-up.md). A second benchmark ran it in turn with
+07e7d74d, in the same way, on a quiet host. All answers were right.
+
+| | 49412, product | 49412, patch | 822472, product | 822472, patch |
+|---|--:|--:|--:|--:|
+| CPU for a change, µs | 23.2 (22.7–23.7) | 19.9 (18.3–19.9) | 26.9 (24.9–26.9) | 21.2 (20.3–22.6) |
+| Bytes for a change: the job | 145 (144–147) | 146 (146–146) | 126 (125–126) | 124 (123–124) |
+| Checkpoints | 764 (763–775) | 297 (283–311) | 1,025 (1,020–1,039) | 455 (416–484) |
+| Written | 816 (809–821) | 311 (290–336) | 1,148 (1,138–1,165) | 511 (430–571) |
+| Peak memory for a link, bytes | 260 (260–261) | 245 (244–251) | 266 (264–268) | 257 (257–261) |
+| Latency at p50, ms | 86 (85–87) | 90 (82–92) | 64 (59–65) | 65 (61–65) |
+| Latency at worst, ms | 98 (94–108) | 106 (98–111) | 78 (69–80) | 73 (67–80) |
+
+So the patch alone more than halves the bytes of checkpoints, and saves 14 to 21% of the CPU. The product and a7304482
+did not run in turn, so the gain between them is from two benchmarks.
 
 ## What this leaves out
 
