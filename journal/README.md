@@ -54,7 +54,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [block-operations](block-operations.md) | Each block logs logical operations on its vertices, so an epoch saves about 1% of the state, and redoing it costs a fifth of a replay. |
 | [builds](builds.md) | Let one build run at a time, named by its file's hash, and hand over behind a fence past which nothing was announced. |
 | [bulk-loads](bulk-loads.md) | Mark a bulk load in the ledger as it closes, so that no restart can cost it its checkpoint. |
-| [catching-up](catching-up.md) | Cut within a backlog, write only the images that a restore needs, and compress with zstd. That is `experiments/catching-up.patch`, and not yet in the product. |
+| [catching-up](catching-up.md) | Cut within a backlog, write only the images that a restore needs, and compress with zstd. |
 | [chain](chain.md) | Hash each announcement onto the last, and have clients hand it back, since only they can tell a restored cluster from a restarted one. |
 | [chains-of-increments](chains-of-increments.md) | Save what has changed every few epochs, with a rotating slice of the state. |
 | [checkpoint-age](checkpoint-age.md) | Let a node that is behind with a checkpoint stop yielding to epochs, since the slowest node sets the length of the next recovery. |

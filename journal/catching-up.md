@@ -1,7 +1,6 @@
 # Catching up, and fewer images
 
 **Durability and recovery.** Cut within a backlog, write only the images that a restore needs, and compress with zstd.
-That is `experiments/catching-up.patch`, and not yet in the product.
 
 ## The problem
 

@@ -102,7 +102,13 @@ impl Leader {
         self.chase_heartbeats(cx);
         let (detector, space) = (&self.detector, &self.detector.disk_space(cx));
         let situation = Situation { cx, announcer, unsaved, detector, space };
-        self.scheduler.follow(cx, announcer, space, situation.unable_to_read());
+        self.scheduler.follow(
+            cx,
+            announcer,
+            space,
+            situation.unable_to_read(),
+            situation.pressure(),
+        );
         self.news = news::gather(situation, &self.scheduler, &self.news);
         let input_waits = situation.input_waits_for_room(&self.news);
         self.trimming.follow(cx, announcer, situation.laggards(), input_waits);

@@ -236,8 +236,10 @@ pub(crate) const SWAP_ALONE_AFTER: Duration = seconds(300);
 
 /// When a save is due to end, since the next replay grows meanwhile.
 pub(crate) const SAVE_DEADLINE: Duration = seconds(20);
-/// Increments that take this long get half as many images as quick ones.
+/// Increments that take this long may let their chain grow to twice its state, however slow a restore.
 pub(crate) const SLOW_INCREMENT: Duration = millis(4500);
+/// A cut behind a shorter backlog is reached about as soon as one within it.
+pub(crate) const LONG_BACKLOG: Duration = seconds(2);
 /// For how long the speed that one save has measured is trusted by the next.
 pub(crate) const SPEED_REMEMBERED: Duration = seconds(10);
 /// How far a save may fall behind its deadline. Yielding to one epoch costs it under a second.

@@ -1,22 +1,25 @@
 //! How often to save an increment, and how many segments each is to have images of.
 //!
-//! Both follow what the last increment was measured to cost, so slow links and disks, or a job that
-//! changes much of its state, get fewer and larger increments, and in the end full saves.
+//! An image adds nothing to a checkpoint. It only lets older chunks go, and so shortens a restore. So **a chain
+//! gets just the images that keep it to its *target*,** which is as long as a restore has time for.
 
 use std::time::Duration;
 
-use tidewater_ledger::Cut;
+use tidewater_ledger::{Checkpoint, Cut};
 use tidewater_progress::{SegmentSet, WorkerId};
 
 use super::budget::LEAST_BYTES;
 use super::cost::{saved_bytes, state_bytes};
 use crate::context::Context;
-use crate::timing::{SAVE_DEADLINE, SLOW_INCREMENT};
+use crate::timing::{LONGEST_RESTORE, SAVE_DEADLINE, SLOW_INCREMENT};
 
 /// A restore reads a chunk of each increment for each worker, and this keeps them to 64.
 const FEWEST_SEGMENTS: u64 = 2;
-/// Changes are worth an increment once the fewest images would be at most so many times their size.
-const IMAGES_PER_CHANGE: u64 = 2;
+/// By how many times its state a chain may exceed that: at most, and at least while saves can hardly keep up.
+const MOST_EXCESS: f64 = 3.0;
+const EXCESS_IN_HASTE: f64 = 2.0;
+/// A shorter chain would cost more images than its restore gains. The policy's share of images is for this one.
+const LEAST_EXCESS: f64 = 0.5;
 /// A byte of input is taken to make at least so many bytes of changes.
 const LEAST_CHANGES_PER_INPUT: u64 = 2;
 /// It must also be one part in so many of the input that is worth a full save, since each node sends a blob.
@@ -30,19 +33,59 @@ const ROOM_ONE_IN: u64 = 8;
 /// A save mostly waits, for commits and for idle moments. One part in so many of its time is its cost.
 const COST_ONE_IN: u32 = 4;
 
+/// What the leader knows of the time that there is for saves and restores.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Pressure {
+    /// How fast the median member has moved chunks.
+    pub bytes_per_second: Option<u64>,
+    pub is_short_of_time: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Increments {
+    pressure: Pressure,
+    growth: Growth,
     /// The checkpoint that is being saved, when its epoch closed, and whether it is an increment.
     saving: Option<(Cut, Duration, bool)>,
     /// How long the last increment took from then to its seal, and the last save of either kind.
     took: Duration,
     save_took: Duration,
-    /// The input of the epochs that the latest one covers.
+    /// The epochs that the latest one covers, and their input.
+    epochs: u64,
     input_bytes: u64,
 }
 
+/// Only images show how large the state is, and the disks keep room by that. So a growing state needs many.
+#[derive(Default)]
+struct Growth {
+    /// The sealed checkpoint, and the size of its state.
+    last: Option<(Cut, u64)>,
+    /// Over about one turn of the segments: what their images were expected to take, and how much more they did.
+    expected: f64,
+    surplus: f64,
+}
+
+impl Growth {
+    fn follow(&mut self, sealed: &Checkpoint) {
+        let last = self.last.replace((sealed.cut(), sealed.image_bytes()));
+        if let Some((_, before)) = last.filter(|it| it.0 != sealed.cut()) {
+            let share = sealed.images().len() as f64 / SegmentSet::COUNT as f64;
+            self.expected = self.expected * (1.0 - share) + before as f64 * share;
+            self.surplus =
+                self.surplus * (1.0 - share) + sealed.image_bytes() as f64 - before as f64;
+        }
+    }
+
+    /// An image is half a turn old on average, and the disks allow for a state that is an eighth larger.
+    fn is_fast(&self) -> bool {
+        self.surplus > self.expected / 4.0
+    }
+}
+
 impl Increments {
-    pub fn follow(&mut self, cx: &Context) {
+    pub fn follow(&mut self, cx: &Context, pressure: Pressure) {
+        self.pressure = pressure;
+        cx.state().checkpoint().into_iter().for_each(|sealed| self.growth.follow(sealed));
         let is_increment = cx.state().pending_checkpoint().is_some_and(|it| it.is_increment());
         let cut = cx.state().checkpoints().closed_cut();
         if let Some((_, since, was_increment)) = self.saving.take_if(|it| Some(it.0) != cut) {
@@ -52,6 +95,7 @@ impl Increments {
         if let Some(cut) = cut.filter(|_| self.saving.is_none()) {
             if is_increment {
                 let later = cx.state().batch_bytes_from(cut.epoch.next());
+                self.epochs = cut.epoch.next().0 - cx.state().first_epoch().0;
                 self.input_bytes = cx.state().retained_batch_bytes() - later;
             }
             self.saving = Some((cut, cx.now, is_increment));
@@ -66,13 +110,14 @@ impl Increments {
     /// What the unsaved epochs must have cost before an increment is worth saving.
     pub fn work_worth_saving(&self, cx: &Context) -> Duration {
         // Much of an epoch's work is done before its close, where only the size of its input shows it.
-        let least_images = saved_bytes(cx) * FEWEST_SEGMENTS / SegmentSet::COUNT as u64;
+        let least_images = state_bytes(cx) * FEWEST_SEGMENTS / SegmentSet::COUNT as u64;
+        let worth_images = (least_images as f64 * self.target_excess(cx)) as u64;
         let for_each_node = cx.config.checkpoints.every_bytes_per_node / LEAST_INPUT_ONE_IN;
         let least_input = for_each_node.saturating_mul(cx.voters().into());
         let changes = cx.state().checkpoint().map_or(0, |sealed| sealed.change_bytes());
         let changes_per_input =
             changes.checked_div(self.input_bytes).unwrap_or(0).max(LEAST_CHANGES_PER_INPUT);
-        let enough = least_input.max(least_images / IMAGES_PER_CHANGE / changes_per_input);
+        let enough = least_input.max(worth_images / changes_per_input);
         if cx.state().retained_batch_bytes() >= enough {
             return Duration::ZERO;
         }
@@ -80,33 +125,50 @@ impl Increments {
         (self.took / COST_ONE_IN).clamp(most / LEAST_WORK_ONE_IN, most)
     }
 
+    /// By how many times the state's size the chain is to exceed that.
+    fn target_excess(&self, cx: &Context) -> f64 {
+        let members = cx.generations().map(|it| it.members.len() as u32).min().unwrap_or(0);
+        let time = LONGEST_RESTORE * members.min(cx.fewest_nodes());
+        let restorable = self.pressure.bytes_per_second.unwrap_or(0) as f64 * time.as_secs_f64();
+        // A replay grows while its increment is being saved, and costs more than a longer restore would.
+        let for_haste = match self.pressure.is_short_of_time {
+            true => EXCESS_IN_HASTE,
+            false => self.took.div_duration_f64(SLOW_INCREMENT).min(EXCESS_IN_HASTE),
+        };
+        let for_restore = restorable / state_bytes(cx).max(1) as f64 - 1.0;
+        let for_restore = if self.growth.is_fast() { 0.0 } else { for_restore };
+        for_restore.max(for_haste).clamp(LEAST_EXCESS, MOST_EXCESS)
+    }
+
+    /// About what the changes since the `sealed` checkpoint will take. After a long increment they may be far fewer.
+    fn next_changes(&self, cx: &Context, sealed: &Checkpoint) -> u64 {
+        let cut = cx.state().checkpoints().first_unclosed(sealed.cut().generation);
+        let share = cut.0.saturating_sub(sealed.cut().epoch.0) as f64 / self.epochs.max(1) as f64;
+        let input = cx.state().retained_batch_bytes() - cx.state().batch_bytes_from(cut.next());
+        ((sealed.change_bytes() as f64 * share.min(1.0)) as u64).max(input)
+    }
+
     /// How many segments the next increment should have images of, unless a full save is better. A full
     /// save would leave so much `slack` on the disks.
     pub fn segments(&self, cx: &Context, slack: u64) -> Option<u32> {
         let (sealed, policy) = (cx.state().checkpoint()?, &cx.config.checkpoints);
-        let changes = sealed.change_bytes().max(cx.state().retained_batch_bytes());
-        // Increments that take long are given fewer images, down to a quarter, and the chain grows instead.
-        let haste = (SLOW_INCREMENT.div_duration_f64(self.took) / 2.0).clamp(0.25, 1.0);
-        let images_per_change = policy.changes_one_in.saturating_sub(1) as f64 * haste;
-        let one_in = (1.0 + images_per_change).min(policy.changes_one_in as f64);
+        let changes = self.next_changes(cx, sealed);
         // A chain is larger than its state. It must leave room for a full save, and take little from input.
-        let excess = sealed.bytes().saturating_sub(sealed.image_bytes()) + changes;
+        let (state, excess) =
+            (sealed.image_bytes(), sealed.bytes() - sealed.image_bytes() + changes);
         let has_room = slack >= sealed.bytes().max(excess.saturating_mul(ROOM_ONE_IN));
-        let wanted = (changes as f64 * one_in) as u64;
-        segments_for(wanted, sealed.bytes()).filter(|_| has_room)?;
+        let room = (slack / ROOM_ONE_IN) as f64 / state.max(1) as f64;
+        // It is steered well clear of that, since a chain with no room is replaced by a full save.
+        let target = self.target_excess(cx).min(room / 2.0).max(LEAST_EXCESS);
+        let zeal = policy.changes_one_in.saturating_sub(1) as f64 * LEAST_EXCESS;
+        let segments = segments_for([changes, excess, state], target, zeal).filter(|_| has_room)?;
         // Empty epochs change next to nothing, so no image is needed until their chunks grow many.
         let is_idle = cx.state().epochs().count() as u64 > FEWEST_IDLE_EPOCHS
             && cx.state().epochs().all(|(_, record)| record.batches.is_empty());
-        if is_idle
+        let needs_none = is_idle
             && sealed.chunks(WorkerId(0)).len() < SegmentSet::COUNT
-            && sealed.bytes() > LEAST_BYTES as u64
-        {
-            return Some(0);
-        }
-        // A young chain is short, and needs no more images than it will once it has settled.
-        let settled =
-            (sealed.image_bytes() as f64 * (1.0 + 1.0 / images_per_change.max(0.5))) as u64;
-        segments_for(wanted, sealed.bytes().max(settled))
+            && sealed.bytes() > LEAST_BYTES as u64;
+        Some(if needs_none { 0 } else { segments })
     }
 }
 
@@ -120,11 +182,15 @@ pub(super) fn segments_within(cx: &Context, slack: u64) -> u32 {
     (wanted * all).div_ceil(state).min(room.saturating_mul(all) / state).min(all - 1) as u32
 }
 
-/// The segments that make up so many `bytes` of a chain, unless that is all of them.
-fn segments_for(bytes: u64, chain_bytes: u64) -> Option<u32> {
-    let all = SegmentSet::COUNT as u64;
-    let segments = bytes.saturating_mul(all).div_ceil(chain_bytes.max(1)).max(FEWEST_SEGMENTS);
-    (segments < all).then_some(segments as u32)
+/// The segments to have images of beside these `changes`, unless that is all of them.
+///
+/// A chain with `1 / target` bytes of images for each of changes settles at that `target`, as a multiple of its
+/// `state`. One with less `excess` than that gets fewer. The usual `zeal` is 1.
+fn segments_for([changes, excess, state]: [u64; 3], target: f64, zeal: f64) -> Option<u32> {
+    let of_state = |bytes: u64| bytes as f64 / state.max(1) as f64;
+    let share = of_state(changes) * zeal * (of_state(excess) / target).min(1.0) / target;
+    let segments = ((share * SegmentSet::COUNT as f64).ceil() as u64).max(FEWEST_SEGMENTS);
+    (segments < SegmentSet::COUNT as u64).then_some(segments as u32)
 }
 
 #[cfg(test)]
@@ -133,30 +199,43 @@ mod tests {
 
     use super::*;
 
-    /// The size that the chain of a state of 1,280 MB settles at, if each increment has these changes.
-    fn settled_megabytes(changes: u64) -> u64 {
-        let mut chain = VecDeque::from([(128, 1280)]);
-        let bytes = |chain: &VecDeque<(u32, u64)>| chain.iter().map(|it| it.1).sum();
-        for _ in 0..1000 {
-            let segments = segments_for(3 * changes, bytes(&chain)).unwrap();
-            chain.push_back((segments, u64::from(segments) * 10 + changes));
+    const STATE: u64 = 1280;
+
+    /// If each increment has these `changes`: the longest chain, and the mean increment once that has settled.
+    fn longest_chain_and_mean_save(changes: u64, target: f64) -> (u64, u64) {
+        // Each save's images, and its changes. A full save is freed segment by segment.
+        let mut chain = VecDeque::from(vec![(1, 0); 128]);
+        let excess = |chain: &VecDeque<(u32, u64)>| {
+            chain.iter().map(|it| u64::from(it.0) * 10 + it.1).sum::<u64>() - STATE
+        };
+        let (mut longest, mut saved) = (0, 0);
+        for number in 0..2000 {
+            let segments =
+                segments_for([changes, excess(&chain) + changes, STATE], target, 1.0).unwrap();
+            chain.push_back((segments, changes * u64::from(128 - segments) / 128));
             while chain.iter().skip(1).map(|it| it.0).sum::<u32>() >= 128 {
                 chain.pop_front();
             }
+            longest = longest.max(STATE + excess(&chain));
+            saved += if number < 1000 { 0 } else { changes + u64::from(segments) * 10 };
         }
-        bytes(&chain)
+        (longest, saved / 1000)
     }
 
     #[test]
-    fn a_chain_settles_at_about_one_and_a_half_times_its_state_or_less() {
-        assert_eq!(settled_megabytes(0), 1280);
-        for changes in [10, 20, 50, 100] {
-            assert!((1700..2100).contains(&settled_megabytes(changes)), "{changes}");
+    fn a_chain_stays_near_its_target_and_has_no_more_images_than_that_takes() {
+        for target in [LEAST_EXCESS, EXCESS_IN_HASTE, MOST_EXCESS] {
+            for changes in [50, 100, 200] {
+                let (longest, mean) = longest_chain_and_mean_save(changes, target);
+                assert!(longest as f64 <= STATE as f64 * (1.0 + 1.5 * target), "{longest}");
+                assert!(mean as f64 <= changes as f64 * (1.2 + 1.3 / target), "{mean}");
+            }
         }
     }
 
     #[test]
-    fn a_state_of_which_a_third_changes_is_saved_in_full() {
-        assert_eq!(segments_for(3 * 100, 300), None);
+    fn a_state_is_saved_in_full_only_if_its_changes_would_take_every_image() {
+        assert_eq!(segments_for([150, 150, 300], LEAST_EXCESS, 1.0), None);
+        assert_eq!(segments_for([150, 150, 300], EXCESS_IN_HASTE, 1.0), Some(8));
     }
 }

@@ -9,6 +9,7 @@ mod budget;
 pub(crate) mod cost;
 mod increments;
 mod load_order;
+mod lookahead;
 mod recovery_cost;
 mod replay_cuts;
 mod restorer;
@@ -23,6 +24,8 @@ mod unsaved;
 mod untimed;
 
 pub(crate) use self::budget::Budget;
+pub(crate) use self::increments::Pressure;
+pub(crate) use self::lookahead::generation_to_limit;
 pub(crate) use self::recovery_cost::Pace;
 pub(crate) use self::replay_cuts::replay_cuts;
 pub(crate) use self::restorer::Restorer;

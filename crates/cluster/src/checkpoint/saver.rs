@@ -234,6 +234,11 @@ impl Saver {
         cannot_take || (!self.is_idle() && cx.now > self.progressed_at + timeouts * timeout)
     }
 
+    /// Has the ledger drop the checkpoint.
+    pub fn give_up(&mut self) {
+        self.is_giving_up = true;
+    }
+
     fn is_idle(&self) -> bool {
         self.storing.is_empty() && self.failed.is_empty()
     }
@@ -299,7 +304,8 @@ impl Saver {
             };
             let shared = SHARED_BLOB_BYTES.max(fragment_bytes * cost::fragments_per_chunk(cx));
             (self.is_taking, self.blob_bytes) = (true, max_bytes.min(shared));
-            cx.run(Work::Save { handle: handle.clone(), cut, worker, max_bytes });
+            let format = cx.state().format();
+            cx.run(Work::Save { handle: handle.clone(), cut, worker, max_bytes, format });
         }
     }
 

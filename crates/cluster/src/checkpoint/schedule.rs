@@ -4,7 +4,8 @@
 //! whole state, so it is taken only where no increment will do, and as seldom as recovery allows: when
 //! replaying what came after the last one would take too long, or that input takes too much disk.
 //!
-//! It is planned at the open epoch, which costs no replay. But a producer may not close that epoch
+//! It is planned at the open epoch, or [within a backlog](super::lookahead), which costs no replay.
+//! But a producer may not close that epoch
 //! until its input is in. So if input waits for the checkpoint, and no close comes, it is cut earlier.
 
 use std::time::Duration;
@@ -16,7 +17,7 @@ use super::DiskSpace;
 use super::attempts::Attempts;
 use super::budget::LEAST_BYTES;
 use super::cost::{input_worth_trimming, saved_bytes};
-use super::increments::{Increments, segments_within};
+use super::increments::{Increments, Pressure, segments_within};
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::Plan;
@@ -28,7 +29,7 @@ const IDLE_FACTOR: u64 = 30;
 /// Where only increments fit, one is due before input has to wait for it: at one part in so many of the room.
 const INPUT_OF_TIGHT_ROOM_ONE_IN: u64 = 64;
 
-/// A checkpoint to plan at the open epoch.
+/// A checkpoint to plan at the first epoch that its saver cannot have closed.
 pub(crate) enum Save {
     Full(Generation),
     Increment { generation: Generation, segments: u32 },
@@ -68,9 +69,10 @@ impl Scheduler {
         announcer: &Announcer,
         space: &DiskSpace,
         unable_to_read: Vec<Generation>,
+        pressure: Pressure,
     ) {
         self.attempts.follow(cx, space);
-        self.increments.follow(cx);
+        self.increments.follow(cx, pressure);
         self.unable_to_read = unable_to_read;
         let is_tight = space.slack_of_increment(cx, announcer).is_some()
             && (!space.may_fit_a_checkpoint(cx) || self.none_fits());

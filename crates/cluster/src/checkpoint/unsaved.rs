@@ -11,6 +11,7 @@
 //! or it is cut earlier.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_ledger::{Availability, Cut, GenerationRecord};
@@ -348,6 +349,16 @@ impl UnsavedWork {
         });
         let open = cx.state().open_epoch();
         waiting.map_or(Duration::ZERO, |first| self.speed.time_for(cx, first..open))
+    }
+
+    /// How long those of `epochs` that the ledger has would take to compute.
+    pub fn time_for(&self, cx: &Context, epochs: Range<Epoch>) -> Duration {
+        self.speed.time_for(cx, epochs)
+    }
+
+    /// Whether the next save must be quick. It leaves unsaved about as much again as it covers.
+    pub fn is_short_of_time(&self) -> bool {
+        self.share_of_limit > NEAR_THE_LIMIT / 2.0
     }
 
     /// Whether there is so much work since the checkpoint that another is due.

@@ -43,6 +43,7 @@ pub(crate) enum Work {
         cut: Cut,
         worker: WorkerId,
         max_bytes: usize,
+        format: u32,
     },
     Answer {
         handle: EngineHandle,
@@ -98,18 +99,24 @@ impl Task {
                     .flatten();
                 Outcome::RolledBack { generation, worker, state }
             }
-            Work::Save { handle, cut, worker, max_bytes } => or_fail(&handle.engine, || {
-                let mut saved = handle.engine.save(worker, cut.epoch, max_bytes);
-                if let Saved::Chunk { bytes, change_bytes, .. } = &mut saved {
-                    check_size("a value of a saved state", bytes.len())?;
-                    let packed = bytes.len().max(1);
-                    *bytes = compress(std::mem::take(bytes));
-                    *change_bytes = *change_bytes * bytes.len() / packed;
-                }
-                // An operator that has panicked may have left this state half changed.
-                let is_sound = handle.engine.failure().is_none();
-                Ok(if is_sound { Outcome::Saved { cut, worker, saved } } else { Outcome::Ended })
-            }),
+            Work::Save { handle, cut, worker, max_bytes, format } => {
+                or_fail(&handle.engine, || {
+                    let mut saved = handle.engine.save(worker, cut.epoch, max_bytes);
+                    if let Saved::Chunk { bytes, change_bytes, .. } = &mut saved {
+                        check_size("a value of a saved state", bytes.len())?;
+                        let packed = bytes.len().max(1);
+                        *bytes = compress(std::mem::take(bytes), format);
+                        *change_bytes = *change_bytes * bytes.len() / packed;
+                    }
+                    // An operator that has panicked may have left this state half changed.
+                    let is_sound = handle.engine.failure().is_none();
+                    Ok(if is_sound {
+                        Outcome::Saved { cut, worker, saved }
+                    } else {
+                        Outcome::Ended
+                    })
+                })
+            }
             Work::Answer { handle, asker, question, workers } => {
                 Outcome::Answered { asker, answer: question.put_to(&handle.engine, &workers) }
             }

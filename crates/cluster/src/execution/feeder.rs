@@ -10,7 +10,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use tidewater_dataflow::{Engine, Increment};
 use tidewater_ledger::{
-    Batch, BlobId, Cut, GenerationRecord, Member, State, Ticket, Timestamp, rank_of_blob,
+    Batch, BlobId, Cut, EpochRecord, GenerationRecord, Member, State, Ticket, Timestamp,
+    rank_of_blob,
 };
 use tidewater_progress::{Epoch, Generation, Rank};
 
@@ -35,7 +36,8 @@ pub(super) struct Closed {
     pub epoch: Epoch,
     pub batches_hash: u64,
     pub stamp: Stamp,
-    /// Whether this generation cuts its state here, so that it can save a checkpoint.
+    /// Whether this generation cuts its state here, so that it can save a checkpoint. The ledger may change
+    /// that, and the kind of the cut, until it lets the generation close the epoch.
     pub is_cut: bool,
     /// Present if that cut is not for a full save.
     pub increment: Option<Increment>,
@@ -114,8 +116,8 @@ impl Feeder {
                         skipped: cx.state().skipped_by(epoch),
                         format: cx.state().format_of(epoch),
                     },
-                    is_cut: record.is_bulk_load || record.cut_for == Some(self.generation),
-                    increment: increment_at(cx.state(), Cut { generation: self.generation, epoch }),
+                    is_cut: self.cuts_at(record),
+                    increment: None,
                     live_at: (epoch >= self.live_from).then_some(cx.now),
                     guessed_at: None,
                 }));
@@ -125,6 +127,10 @@ impl Feeder {
             }
         }
         Ok(())
+    }
+
+    fn cuts_at(&self, record: &EpochRecord) -> bool {
+        record.is_bulk_load || record.cut_for == Some(self.generation)
     }
 
     fn is_ours(&self, batch: &Batch) -> bool {
@@ -194,12 +200,19 @@ impl Feeder {
         cx.config.replicas > 1 && self.held.asks()
     }
 
-    /// An engine saves one cut at a time, and a long replay has several.
-    fn awaits_earlier_save(&self, cx: &Context, closed: &Closed) -> bool {
-        let saving = || cx.state().checkpoints().closed_cut();
-        closed.is_cut
-            && saving()
-                .is_some_and(|it| it.generation == self.generation && it.epoch < closed.epoch)
+    /// How the engine is to close an epoch, unless it may not yet.
+    fn to_close(&self, cx: &Context, closed: Closed) -> Option<Closed> {
+        let (view, epoch, generation) = (cx.state().checkpoints(), closed.epoch, self.generation);
+        let is_cut = view.epoch_to_compute(epoch).map_or(closed.is_cut, |it| self.cuts_at(it));
+        // An engine saves one cut at a time, and a long replay has several.
+        let is_earlier = |it: Cut| it.generation == generation && it.epoch < epoch;
+        let awaits_a_save = is_cut && view.closed_cut().is_some_and(is_earlier);
+        let increment = increment_at(cx.state(), Cut { generation, epoch });
+        (epoch < view.first_unclosed(generation) && !awaits_a_save).then_some(Closed {
+            is_cut,
+            increment,
+            ..closed
+        })
     }
 
     /// Feeds what is ready, as far as the next close, which it returns.
@@ -230,8 +243,8 @@ impl Feeder {
                 self.guess = guess;
             }
             match self.queue.front()? {
-                Step::Close(closed) if self.awaits_earlier_save(cx, closed) => return None,
                 &Step::Close(closed) if closed.epoch < horizon => {
+                    let closed = self.to_close(cx, closed)?;
                     let checked = std::mem::take(&mut self.guess).confirm(closed.stamp).ok();
                     let Some(guessed_at) = checked.or(planted!(cx, UncheckedGuess).then_some(None))
                     else {

@@ -3,12 +3,12 @@
 use std::time::Duration;
 
 use tidewater_ledger::{Cut, GenerationRecord, Ledger, NewGeneration, Ticket};
-use tidewater_progress::Epoch;
+use tidewater_progress::{Epoch, Generation};
 
 use super::pending_change::PendingChange;
 use super::seating::Seating;
 use super::situation::Situation;
-use crate::checkpoint::{Demand, Save, Scheduler, replay_cuts};
+use crate::checkpoint::{Demand, Save, Scheduler, generation_to_limit, replay_cuts};
 use crate::placement::{Cause, Change, Plan, Survey};
 use crate::protocol::HeartbeatReply;
 
@@ -20,6 +20,7 @@ pub(super) enum Proposal {
     CutEarlier(NewGeneration),
     CutLate(Cut),
     Plan(Save),
+    LimitLookahead(Option<Generation>),
     Trim(Epoch),
     Withdraw(Cut),
 }
@@ -37,6 +38,7 @@ impl Proposal {
             Proposal::Plan(Save::Increment { generation, segments }) => {
                 ledger.plan_increment(generation, segments, now)
             }
+            Proposal::LimitLookahead(generation) => ledger.limit_lookahead(generation, now),
             Proposal::Trim(end) => ledger.trim_before(end, now),
             Proposal::Withdraw(cut) => ledger.abandon_checkpoint(cut, now),
         }
@@ -176,6 +178,10 @@ fn next_for_checkpoints(
         .find(|&cut| cx.state().checkpoints().can_cut_late(cut));
     if let Some(cut) = offer.filter(|_| situation.has_room_to_save()) {
         return Some(Proposal::CutLate(cut));
+    }
+    let limited = generation_to_limit(cx, announcer, unsaved);
+    if limited != cx.state().checkpoints().limited() {
+        return Some(Proposal::LimitLookahead(limited));
     }
     let has_replayed = |it: &GenerationRecord| Plan::of(it).live_from > cx.state().first_epoch();
     let follows_long_replay = unsaved.is_due(cx) && cx.generations().all(has_replayed);

@@ -4,7 +4,7 @@ use tidewater_progress::Generation;
 
 use crate::admission;
 use crate::announce::Announcer;
-use crate::checkpoint::{DiskSpace, Laggards, Scheduler, UnsavedWork};
+use crate::checkpoint::{DiskSpace, Laggards, Pressure, Scheduler, UnsavedWork};
 use crate::context::Context;
 use crate::health::FailureDetector;
 use crate::protocol::{HeartbeatReply, MemberStatus};
@@ -24,6 +24,13 @@ impl Situation<'_> {
         let stuck = (self.cx.generations())
             .filter(|record| self.detector.find_member(record, |it| it.cannot_read).is_some());
         stuck.map(|it| it.generation).collect()
+    }
+
+    pub fn pressure(self) -> Pressure {
+        Pressure {
+            bytes_per_second: self.detector.bytes_per_second(),
+            is_short_of_time: self.unsaved.is_short_of_time(),
+        }
     }
 
     pub fn laggards(self) -> Laggards {

@@ -282,6 +282,19 @@ fn load_while_each_chunk_takes(chunk_takes: Duration) -> World {
 }
 
 #[test]
+fn workers_that_are_behind_do_not_rest_while_they_save() {
+    let mut world = with_chores(with_slow_saves);
+    (0..3).for_each(|node| world.slow_saves(node, seconds(1)));
+    load_and_wait(&mut world, 3);
+    let began = world.now;
+    load(&mut world, 50, 3);
+    world.run_until(|world| backlog(world) == 0);
+    assert!(world.now - began < seconds(54), "50 s of work took {:?}", world.now - began);
+    world.kill(2);
+    world.finish_epochs(0, 1);
+}
+
+#[test]
 fn a_load_waits_for_saves_that_take_8_s() {
     expect_little_unsaved(&mut load_while_each_chunk_takes(seconds(2)));
 }

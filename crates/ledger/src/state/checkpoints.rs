@@ -21,6 +21,7 @@ use super::changes::{Changes, GenerationRecord, StateEvent};
 use super::command::SavedChunk;
 use super::epochs::{EpochRecord, Epochs};
 use super::generations::Generations;
+use super::lookahead::Lookahead;
 use super::manifest::{Checkpoint, Checkpoint15};
 use super::untrimmed::Untrimmed;
 use crate::{BlobId, Build, Cut, Failure};
@@ -30,6 +31,7 @@ pub(super) struct Context<'a> {
     pub format: u32,
     /// The first epoch that has no digest yet.
     pub unrecorded: Epoch,
+    pub lookahead: Lookahead,
     pub epochs: &'a mut Epochs,
     pub catalog: &'a mut Catalog,
     pub generations: &'a Generations,
@@ -86,7 +88,8 @@ impl Checkpoints {
         &self.untrimmed
     }
 
-    pub fn plan_at_open_epoch(
+    /// Plans a full save at the first epoch that `generation` cannot have closed.
+    pub fn plan_soonest(
         &mut self,
         generation: Generation,
         context: &mut Context,
@@ -94,7 +97,12 @@ impl Checkpoints {
         if !self.can_plan(generation, context) || context.builds.fence.is_some() {
             return Err(Failure::Superseded);
         }
-        self.plan(Cut { generation, epoch: context.epochs.open() }, context);
+        // An epoch keeps the cut of one generation, even if that has been given up.
+        let is_taken =
+            |epoch| context.epochs.records().get(&epoch).is_some_and(|it| it.cut_for.is_some());
+        let soonest = self.view(context).first_unclosed(generation);
+        let epoch = if is_taken(soonest) { context.epochs.open() } else { soonest };
+        self.plan(Cut { generation, epoch }, context);
         Ok(())
     }
 
@@ -107,9 +115,9 @@ impl Checkpoints {
         if !self.view(context).can_extend(generation) {
             return Err(Failure::Superseded);
         }
-        self.plan_at_open_epoch(generation, context)?;
-        let cut = Cut { generation, epoch: context.epochs.open() };
-        self.pending = self.sealed().map(|sealed| sealed.increment(cut, segments));
+        self.plan_soonest(generation, context)?;
+        let planned = self.pending().zip(self.sealed());
+        self.pending = planned.map(|(full, sealed)| sealed.increment(full.cut(), segments));
         Ok(())
     }
 
@@ -220,8 +228,18 @@ impl Checkpoints {
     }
 
     fn view<'a>(&'a self, context: &'a Context) -> CheckpointsView<'a> {
-        let Context { epochs, catalog, generations, builds, .. } = context;
-        CheckpointsView { checkpoints: self, epochs, catalog, generations, builds }
+        let &Context {
+            ref epochs, ref catalog, generations, builds, lookahead, unrecorded, ..
+        } = context;
+        CheckpointsView {
+            checkpoints: self,
+            epochs,
+            catalog,
+            generations,
+            builds,
+            lookahead,
+            unrecorded,
+        }
     }
 }
 
@@ -345,9 +363,11 @@ impl Checkpoints {
         }
     }
 
-    pub fn drop_pending(&mut self, Context { epochs, catalog, changes, .. }: &mut Context) {
+    pub fn drop_pending(&mut self, context: &mut Context) {
         let Some(dropped) = self.pending.take() else { return };
-        if dropped.cut().epoch == epochs.open() {
+        let unclosed = self.view(context).first_unclosed(dropped.cut().generation);
+        let Context { epochs, catalog, changes, .. } = context;
+        if dropped.cut().epoch >= unclosed {
             epochs.set_cut(dropped.cut().epoch, None);
         }
         dropped.blobs().for_each(|blob| catalog.let_go_of(blob, changes));
@@ -363,12 +383,26 @@ pub struct CheckpointsView<'a> {
     pub(super) catalog: &'a Catalog,
     pub(super) generations: &'a Generations,
     pub(super) builds: &'a Builds,
+    pub(super) lookahead: Lookahead,
+    pub(super) unrecorded: Epoch,
 }
 
 impl<'a> CheckpointsView<'a> {
     /// The first epoch that no sealed checkpoint covers.
     pub fn first_unsaved(self) -> Epoch {
         self.checkpoints.sealed().map_or(Epoch(0), |sealed| sealed.cut().epoch.next())
+    }
+
+    /// The generation whose [lookahead is limited](crate::Ledger::limit_lookahead).
+    pub fn limited(self) -> Option<Generation> {
+        self.lookahead.limited()
+    }
+
+    /// The first epoch that the members of `generation` may not close yet, and so can still be told to cut at.
+    pub fn first_unclosed(self, generation: Generation) -> Epoch {
+        let (barred, open) =
+            (self.lookahead.first_barred(generation, self.unrecorded), self.epochs.open());
+        barred.map_or(open, |barred| barred.min(open))
     }
 
     /// The epochs that the sealed checkpoint covers, and that are kept for a slower replica.

@@ -211,7 +211,8 @@ pub(crate) enum Action {
     // 47 to 49: builds.
 
     // 50 to 59: checkpoints.
-
+    /// Limits the [lookahead](super::lookahead) of this generation, or of none.
+    LimitLookahead(Option<Generation>) = 50,
     // 60 to 69: admission.
     MoveTimeLimit(super::time_limit::MoveTimeLimit) = 60,
     // 72 to 79: tokens.

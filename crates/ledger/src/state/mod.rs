@@ -28,6 +28,7 @@ mod generations;
 mod holds;
 pub(crate) mod leaps;
 mod lifetimes;
+mod lookahead;
 mod manifest;
 mod members;
 mod name_allowance;
@@ -499,7 +500,8 @@ impl State {
     /// What else there is to know about those two.
     pub fn checkpoints(&self) -> CheckpointsView<'_> {
         let Self { checkpoints, epochs, catalog, generations, builds, .. } = self;
-        CheckpointsView { checkpoints, epochs, catalog, generations, builds }
+        let (lookahead, unrecorded) = (self.sections.lookahead, self.announcements.unrecorded());
+        CheckpointsView { checkpoints, epochs, catalog, generations, builds, lookahead, unrecorded }
     }
 
     /// How much input there is after the sealed checkpoint, before coding.
@@ -707,6 +709,7 @@ impl State {
             &mut checkpoints::Context {
                 format: self.format,
                 unrecorded: self.announcements.unrecorded(),
+                lookahead: self.sections.lookahead,
                 epochs,
                 catalog,
                 generations,

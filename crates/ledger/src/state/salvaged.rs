@@ -191,6 +191,7 @@ impl SalvagedState {
     /// Ends every generation, and lets go of all that was kept for them.
     fn stop_work(&mut self) {
         self.0.generations.stop_all();
+        self.0.sections.lookahead = Default::default();
         (self.0.builds.rollout, self.0.newcomer) = (None, None);
         self.0.change_checkpoints(&mut Changes::default(), Checkpoints::drop_pending);
         self.0.change_checkpoints(&mut Changes::default(), Checkpoints::trim_unneeded);

@@ -12,6 +12,7 @@ crate::sections! {
         // 47 to 49: builds.
 
         // 50 to 59: checkpoints.
+        50 => lookahead: super::lookahead::Lookahead,
 
         // 60 to 69: admission.
         60 => time_limit: Option<crate::Timestamp>,

@@ -273,7 +273,7 @@ impl Transition<'_> {
             Action::StartShadow(new) => self.start_shadow(new),
             Action::Record(generation, list) => self.record(generation, list),
             Action::PlanCheckpoint(generation) => {
-                self.change_checkpoints(|it, cx| it.plan_at_open_epoch(generation, cx))
+                self.change_checkpoints(|it, cx| it.plan_soonest(generation, cx))
             }
             Action::StartSaver(new) => self.start_saver(new),
             Action::StartWithCuts(new, cuts) => self.start_generation(new).map(|generation| {
@@ -283,6 +283,11 @@ impl Transition<'_> {
             Action::CutLate(cut) => self.change_checkpoints(|it, cx| it.cut_late(cut, cx)),
             Action::PlanIncrement { generation, segments } => {
                 self.change_checkpoints(|it, cx| it.plan_increment(generation, segments, cx))
+            }
+            Action::LimitLookahead(generation) => {
+                let open = self.state.open_epoch();
+                self.state.sections.lookahead.limit(generation, open);
+                Ok(())
             }
             Action::Chunk { descriptor, header } => {
                 let chunk = header.whole_blob(descriptor.coding.len);

@@ -180,3 +180,40 @@ fn a_late_cut_is_planned_only_at_the_last_closed_epoch_and_only_once() {
     finish(&mut world, 3);
     assert_eq!(cut_late(&mut world, 2), Err(Failure::Superseded));
 }
+
+#[test]
+fn a_limited_generation_is_cut_within_its_backlog_but_never_where_it_may_have_closed() {
+    let (mut world, generation) = (World::new(3), Generation(1));
+    start_generation(&mut world, None).unwrap();
+    let limit = |world: &mut World, it| {
+        world.call(0, |ledger, now| ledger.limit_lookahead(it, now)).unwrap()
+    };
+    let record = |world: &mut World, epochs: std::ops::Range<u64>| {
+        let list = epochs.map(|it| Computed { epoch: Epoch(it), ..Computed::default() }).collect();
+        world.call(0, |ledger, now| ledger.record(generation, list, now)).unwrap();
+    };
+    let plan = |world: &mut World| {
+        world.call(0, |ledger, now| ledger.plan_checkpoint(generation, now)).unwrap();
+        world.ledger(0).state().pending_checkpoint().unwrap().cut()
+    };
+    // Returns whether the members must cut there all the same, since some may have.
+    let give_up = |world: &mut World, cut: Cut| {
+        world.call(0, |ledger, now| ledger.abandon_checkpoint(cut, now)).unwrap();
+        world.ledger(0).state().epoch(cut.epoch).unwrap().cut_for.is_some()
+    };
+    (0..4).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    limit(&mut world, Some(generation));
+    (4..12).for_each(|epoch| _ = world.close(0, epoch).unwrap());
+    let cut = plan(&mut world);
+    assert_eq!((cut.epoch, give_up(&mut world, cut)), (Epoch(4), false));
+
+    record(&mut world, 0..5);
+    limit(&mut world, Some(generation));
+    let cut = plan(&mut world);
+    record(&mut world, 5..6);
+    assert_eq!((cut.epoch, give_up(&mut world, cut)), (Epoch(7), true));
+
+    limit(&mut world, None);
+    limit(&mut world, Some(generation));
+    assert_eq!(plan(&mut world).epoch, Epoch(12));
+}

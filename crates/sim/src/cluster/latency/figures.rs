@@ -187,6 +187,8 @@ pub struct Figures {
     pub waits: BTreeMap<Epoch, u32>,
     /// What followed the loss of a member, if the run had one.
     pub loss: Option<LossFigures>,
+    /// How long a backlog took to clear, if the run had one.
+    pub catching_up: Option<Duration>,
     /// From the freezing of the largest minority to the next announcement, if the run had one.
     pub stall: Option<Duration>,
 }
@@ -288,6 +290,9 @@ impl fmt::Display for Figures {
                  epochs, and the worst epoch took {worst:.0?}."
             )?;
         }
+        self.catching_up
+            .iter()
+            .try_for_each(|it| writeln!(f, "The backlog took {it:.1?} to clear."))?;
         self.stall
             .iter()
             .try_for_each(|it| writeln!(f, "Freezing the largest minority cost {it:.1?}."))

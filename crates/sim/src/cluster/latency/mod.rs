@@ -3,11 +3,13 @@
 //! The nodes, the ledger, the engine, the checkpoints and the job are the ones that ship. What they
 //! cost is in [`Prices`](super::scenario::Prices). `README.md` says how far to trust the figures.
 
+mod backlog;
 mod figures;
 mod findings;
 mod freeze;
 mod lost_member;
 mod producers;
+mod progress;
 mod starvation;
 mod tenants;
 mod trial;

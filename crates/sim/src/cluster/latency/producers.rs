@@ -10,6 +10,7 @@ use tidewater_dataflow::{Epoch, encode_batch};
 use tidewater_rings::{Change, LINKS};
 use tidewater_workload::{self as workload, Workload};
 
+use super::progress::log_progress;
 use super::tenants::Tenants;
 use crate::cluster::promise::{Promise, Verdict};
 use crate::cluster::random::{Random, millis, seconds};
@@ -51,7 +52,9 @@ pub struct Producers {
     pub burst: bool,
     /// Whether they wait while too much is unsaved. Otherwise that refusal fails the run.
     pub await_saves: bool,
-    /// Present on noisy machines. Producers then wait out every refusal.
+    /// Whether they then wait out every other refusal too.
+    pub awaits_all: bool,
+    /// Present on noisy machines.
     pub tenants: Option<Tenants>,
     /// For how many periods each epoch has been put off by that.
     pub waits: BTreeMap<Epoch, u32>,
@@ -69,6 +72,7 @@ impl Producers {
             may_wait: false,
             burst: false,
             await_saves: false,
+            awaits_all: false,
             tenants: None,
             waits: BTreeMap::new(),
             random,
@@ -137,13 +141,14 @@ impl Producers {
 
     /// Waits for whole periods, so that the epochs keep their rhythm.
     fn await_a_save(&mut self, sim: &mut Simulation, node: NodeId, epoch: Epoch) -> Verdict {
-        let awaits_all = self.tenants.is_some();
+        let awaits_all = self.awaits_all;
         let is_awaited = |why| awaits_all || why == Backpressure::Unsaved;
         while sim.world.node(node).admission().is_err_and(is_awaited) {
             let periods = self.waits.entry(epoch).or_default();
             *periods += 1;
             Promise::Completion.require(*periods <= 120, || "input waits for good".into())?;
             sim.run_for(PERIOD)?;
+            log_progress(sim, node, format_args!("epoch {epoch} waits"));
             self.tenants.iter_mut().for_each(|it| it.follow(&mut sim.world));
         }
         Ok(())

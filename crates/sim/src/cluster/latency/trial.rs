@@ -7,11 +7,13 @@ use tidewater_cluster::{NodeId, usual_workers};
 use tidewater_dataflow::Epoch;
 use tidewater_workload::{Recipe, Shape, Workload};
 
+use super::backlog::time_a_backlog;
 use super::figures::{EpochFigures, Figures, MachineFigures};
 use super::findings::{check_digests, latest_generation};
 use super::freeze::time_a_recovery;
 use super::lost_member::time_the_loss_of_a_member;
 use super::producers::{PERIOD, Producers};
+use super::progress::log_progress;
 use super::starvation::{Role, Spell};
 use super::tenants::Tenants;
 use crate::cluster::bugs::Bug;
@@ -61,6 +63,9 @@ pub struct Trial {
     /// Afterwards freeze one member of the first replica, and time so many more epochs
     #[arg(long, value_name = "EPOCHS", conflicts_with = "freeze", value_parser = value_parser!(u64).range(1..=500))]
     pub lose_member: Option<u64>,
+    /// Afterwards have the producers fall so many epochs behind, and time how long it takes to catch up
+    #[arg(long, value_name = "EPOCHS", conflicts_with_all = ["freeze", "lose_member"], value_parser = value_parser!(u32).range(2..=100))]
+    pub backlog: Option<u32>,
     /// Have every machine take so many times as long, apart from hops. Real machines are near 2
     #[arg(long, default_value_t = 1, value_parser = value_parser!(u32).range(1..=8))]
     pub slowdown: u32,
@@ -120,7 +125,7 @@ impl Trial {
         let mut producers =
             Producers::new(workload.map_err(|it| it.to_string())?, takers, self.seed);
         (producers.burst, producers.await_saves) = (self.burst, self.await_saves || self.noisy);
-        producers.may_wait = self.noisy;
+        (producers.may_wait, producers.awaits_all) = (self.noisy, self.noisy);
         self.play(producers).map_err(|violation| violation.to_string())
     }
 
@@ -142,16 +147,12 @@ impl Trial {
             producers.send(sim, epoch, due_for(&producers))?;
             let due = due_for(&producers);
             let state = sim.world.node(NodeId(0)).ledger().state();
-            let [sealed, pending] = [state.checkpoint(), state.pending_checkpoint()]
-                .map(|it| it.map_or(0, |it| it.bytes() * self.weight() / 1_000_000));
             let is_new = std::mem::replace(&mut first_unsaved, state.first_epoch()) < first_unsaved;
             if 2 * epoch.0 <= last {
                 unsaved_at_half_time = first_unsaved;
             }
             checkpoint_age = if is_new { 1 } else { checkpoint_age + 1 };
-            sim.world.log(format_args!(
-                "epoch {epoch} is due: {sealed} MB sealed, {pending} MB pending"
-            ));
+            log_progress(sim, NodeId(0), format_args!("epoch {epoch} is due"));
             if epoch.0 == UNTIMED_EPOCHS {
                 MachineFigures::start(&mut sim.world);
                 let begin = |it| Spell::begin(it, 3 * self.epochs / 4, &mut sim.world, &producers);
@@ -187,6 +188,8 @@ impl Trial {
             |epochs| time_the_loss_of_a_member(sim, &mut producers, last + 1..last + 1 + epochs);
         let loss = self.lose_member.map(lose).transpose()?;
         let stall = self.freeze.then(|| time_a_recovery(sim, &mut producers, Epoch(last + 1)));
+        let catch_up = |late| time_a_backlog(sim, &mut producers, last + 1, late);
+        let catching_up = self.backlog.map(catch_up).transpose()?;
         Ok(Figures {
             epochs,
             machines,
@@ -197,6 +200,7 @@ impl Trial {
             saves,
             waits: producers.waits,
             loss,
+            catching_up,
             stall: stall.transpose()?,
         })
     }
