@@ -1,0 +1,74 @@
+//! Which worker is each account's *home*. An account's entry is on its *owner*, the worker that its id hashes to.
+//!
+//! An entry changes or goes only as an epoch opens, when no row is on its way. So once a row has been told a home,
+//! that holds for the rest of the epoch.
+
+use smallvec::SmallVec;
+use tidewater_dataflow::{Locked, Scope, State};
+
+use crate::ids::Home;
+
+/// An account's id as two halves, so that an entry needs less padding. It is encoded as the id is, so
+/// it has the same owner.
+type Key = (u32, u32);
+
+/// So many entries are fetched together.
+pub const PREFETCHED: usize = 32;
+
+#[derive(Clone)]
+pub struct SavedDirectory(State<Key, Home>);
+
+pub struct Directory<'a>(Locked<'a, Key, Home>);
+
+#[inline]
+fn key(account: u64) -> Key {
+    (account as u32, (account >> 32) as u32)
+}
+
+impl SavedDirectory {
+    pub fn new(scope: &Scope) -> Self {
+        Self(scope.keyed("homes"))
+    }
+
+    pub fn lock(&self) -> Directory<'_> {
+        Directory(self.0.lock())
+    }
+}
+
+impl Directory<'_> {
+    /// How many accounts have a home.
+    pub fn len(&self) -> usize {
+        self.0.len()
+    }
+
+    #[inline]
+    pub fn home(&self, account: u64) -> Option<Home> {
+        self.0.get(&key(account)).copied()
+    }
+
+    /// Brings these accounts' entries into the cache, quicker than looking them up would.
+    pub fn prefetch(&self, accounts: impl IntoIterator<Item = u64>) {
+        self.0.prefetch(&SmallVec::<[Key; PREFETCHED]>::from_iter(accounts.into_iter().map(key)));
+    }
+
+    /// Gives a home to an account that has none.
+    #[inline]
+    pub fn add(&mut self, account: u64, home: Home) {
+        let old = self.0.insert(key(account), home);
+        debug_assert!(old.is_none_or(|it| it == home), "{account} had a home");
+    }
+
+    /// Notes that an account has moved to `home`, or has been freed. Returns the home that it has left.
+    pub fn leave(&mut self, account: u64, home: Option<Home>) -> Home {
+        let old = match home {
+            Some(home) => self.0.insert(key(account), home),
+            None => self.0.remove(&key(account)),
+        };
+        old.expect("it was in the directory")
+    }
+
+    #[cfg(test)]
+    pub fn entries(&self) -> impl Iterator<Item = (u64, Home)> {
+        self.0.iter().map(|(&(low, high), &home)| (u64::from(high) << 32 | u64::from(low), home))
+    }
+}

@@ -1,0 +1,42 @@
+//! Tidewater's main job: which accounts are connected, as links between them come and go.
+//!
+//! A link exists while the sum of its [`Change`]s is above zero. An account's *ring* is the
+//! smallest account that it is connected to. The job uses only the engine's public API.
+//!
+//! Each link lies on one worker, which keeps a spanning forest of its links. The trees that share accounts with
+//! other workers are joined by one more forest, the *top*. `README.md` explains that, and argues that it is right.
+//!
+//! | To see | Read |
+//! |---|---|
+//! | The vocabulary | `change`, `ids`, `limits`, `message` |
+//! | How a change finds its link | `directory`, `hubs`, `route` |
+//! | A worker's links and trees | `shard`, `forest`, `graph` |
+//! | How trees become rings | `top` |
+//! | Frontiers and capabilities | `dataflow` and `agenda`, which alone know of them |
+//! | Very many new accounts, and the state of an earlier release | `load`, `convert` |
+//! | What other crates may do before solving and after it | `stage`, `present` |
+//! | Look-ups and the feed | `look_up`, `history`. The crate `fraud` serves them over HTTP. |
+
+#![allow(dead_code)]
+
+mod change;
+
+mod directory;
+
+mod id_pair;
+
+mod ids;
+
+mod limits;
+
+mod look_up;
+
+mod map;
+
+mod message;
+
+pub use change::{Change, LINKS, mix};
+pub use ids::{BlockId, SegmentId};
+pub use limits::Limits;
+pub use look_up::{Feed, Ring};
+pub use message::Routed;

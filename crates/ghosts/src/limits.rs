@@ -1,0 +1,72 @@
+//! The sizes at which the job changes its approach. No answer depends on them, only its cost, so
+//! the tests shrink them until graphs of a dozen accounts take every path.
+
+/// Thresholds for the job. The defaults suit any number of workers.
+#[derive(Clone, Copy, Debug)]
+pub struct Limits {
+    /// An account becomes a hub once its home has about so many of its links, if they lead to other workers.
+    pub hub: u32,
+    /// A new link merges a tree of up to so many vertices into its neighbour at once.
+    pub small: u32,
+    /// A shard's tree takes in no other's vertices once it has so many vertices and links.
+    pub full: u32,
+    /// The same, at the top.
+    pub top_full: u32,
+    /// A ring of so many accounts is a *giant*: its trees are not told when its name or size changes.
+    pub giant: u32,
+    /// Each tree is offered a move, or a merge with a neighbour, once in so many epochs.
+    pub sweep: usize,
+    /// The most vertices of a tree that moves.
+    pub moved: u32,
+    /// About how many pairs of new accounts go to one worker, before the next has its turn.
+    pub born: u32,
+    /// The size of a load's lots, in vertices and link ends.
+    pub block: u32,
+    /// An owner that meets twice so many new accounts in an epoch may stage them for a load.
+    pub bulk: usize,
+    /// The feed of an epoch lists at most one in this many of a worker's accounts. Any others that
+    /// change ring are found when it is read.
+    pub listed_one_in: u64,
+    /// Roughly how many messages a worker handles before it gives its thread back.
+    pub step: usize,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self {
+            hub: 512,
+            small: 32,
+            full: 1 << 22,
+            top_full: 1 << 19,
+            giant: 256,
+            sweep: 20,
+            moved: 256,
+            born: 1 << 14,
+            block: 1 << 18,
+            bulk: 1 << 15,
+            listed_one_in: 64,
+            step: 1 << 13,
+        }
+    }
+}
+
+impl Limits {
+    /// Random limits, so low that a graph of a few dozen accounts takes every path. For tests.
+    pub fn tiny(random: &mut fastrand::Rng) -> Self {
+        let mut one_of = |choices: &[u32]| choices[random.usize(..choices.len())];
+        Self {
+            hub: one_of(&[1, 2, 4, 8, 512]),
+            small: one_of(&[0, 1, 3, 32]),
+            full: one_of(&[4, 40, 200, 1 << 22]),
+            top_full: one_of(&[4, 40, 200, 1 << 19]),
+            giant: one_of(&[2, 5, 16, 256]),
+            sweep: one_of(&[1, 1, 3, 20]) as usize,
+            moved: one_of(&[0, 4, 256, 256]),
+            born: one_of(&[1, 30, 10_000]),
+            block: one_of(&[16, 40, 200, 10_000]),
+            bulk: one_of(&[1, 4, 10_000, 10_000]) as usize,
+            listed_one_in: one_of(&[1, 8, 10_000]).into(),
+            step: one_of(&[1, 7, 1000]) as usize,
+        }
+    }
+}
