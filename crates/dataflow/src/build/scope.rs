@@ -14,8 +14,8 @@ use super::{Blueprint, Environment, LoopLimit};
 use crate::state::Ownership;
 use crate::worker::{Channel, Consumers};
 use crate::{
-    Awaited, BuildError, Limit, Packing, Placement, Reads, Record, Reserve, Retention, Router,
-    SecretHasher, State,
+    Awaited, BuildError, Column, Limit, Packing, Placement, Pod, Reads, Record, Reserve, Retention,
+    Router, SecretHasher, State,
 };
 
 /// A description of a dataflow. It is called once for each worker, and must build the same graph.
@@ -135,6 +135,16 @@ impl Scope {
         let taken = blueprint.exports.states.insert(name, state.clone());
         blueprint.refuse_if(taken, name);
         state
+    }
+
+    /// An array of plain values that is this worker's alone, and lasts from epoch to epoch as a
+    /// [local](Scope::local) map does. It starts empty. Write to it only in operators.
+    pub fn column<T: Pod + Send + Sync>(&self, name: &str) -> Column<T> {
+        let mut blueprint = self.blueprint();
+        let column = Column::new(name, blueprint.environment.cuts.clone());
+        let taken = blueprint.exports.states.insert(name, column.clone());
+        blueprint.refuse_if(taken, name);
+        column
     }
 
     /// Makes values for keyed state that are written once and seldom read. A node moves them to its disk.

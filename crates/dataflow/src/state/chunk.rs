@@ -9,6 +9,8 @@
 //!          | 0, LOG, key, fingerprint (u64), length (varint), operations
 //! ```
 //!
+//! A column has items of its own kind; see `column/item.rs`.
+//!
 //! A section has the segment that its writer gave it, and readers go by that. Another build may hash
 //! the same keys to other segments.
 //!

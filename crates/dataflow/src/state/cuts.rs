@@ -35,6 +35,14 @@ impl Cut {
     pub fn images(self) -> SegmentSet {
         self.increment.map_or(SegmentSet::ALL, |increment| increment.images)
     }
+
+    /// The segment that is written first: the next to get an image.
+    pub fn first_segment(self) -> usize {
+        let images = self.images();
+        (1..SegmentSet::COUNT)
+            .find(|&it| images.contains(it - 1) && !images.contains(it))
+            .unwrap_or(0)
+    }
 }
 
 /// What every map of an engine is to do.

@@ -78,14 +78,11 @@ impl<K: Record + Eq, V: Clone> Saving<K, V> {
             deferred: Positions::default(),
             pre_images: Vec::new(),
         };
-        let follows_images =
-            |&it: &usize| cut.images().contains(it - 1) && !cut.images().contains(it);
-        let first = (1..SegmentSet::COUNT).find(follows_images).unwrap_or(0);
         Self {
             cut,
             encoder,
             unsaved: needs.into_iter().map(unsaved).collect(),
-            first,
+            first: cut.first_segment(),
             next: 0,
             undoing: None,
         }
