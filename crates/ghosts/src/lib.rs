@@ -23,6 +23,12 @@ mod change;
 
 mod directory;
 
+mod fetch;
+
+mod forest;
+
+mod graph;
+
 mod id_pair;
 
 mod ids;
@@ -34,6 +40,10 @@ mod look_up;
 mod map;
 
 mod message;
+
+mod table;
+
+mod top;
 
 pub use change::{Change, LINKS, mix};
 pub use ids::{BlockId, SegmentId};

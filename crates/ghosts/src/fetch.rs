@@ -1,0 +1,7 @@
+//! Asks for memory ahead of its use, since most of the job's time is cache misses.
+
+/// Starts to fetch `list[at]`, which need not exist.
+#[inline(always)]
+pub fn prefetch<T>(list: &[T], at: usize) {
+    branches::prefetch_read_data::<T, 0>(list.as_ptr().wrapping_add(at));
+}

@@ -1,0 +1,359 @@
+//! One tier of a forest: its graph, its trees, and what the next repair must see to.
+//!
+//! A tree's totals are always those of the vertices that name it, except between the two passes of a merge.
+
+use std::sync::Arc;
+
+use bytemuck::{Pod, Zeroable};
+use parking_lot::{Mutex, MutexGuard};
+use tidewater_dataflow::{Cells, Column, Scope};
+
+use super::least::Smallest;
+use super::tree::{Bounds, Totals, Tree};
+use super::witness::{Tier, Witness};
+use crate::change::mix;
+use crate::fetch::prefetch;
+use crate::graph::{Graph, SavedGraph, Vertex};
+
+/// A tree with one in so many of all vertices is found sooner by a scan than by a walk.
+const SCANNED_ONE_IN: usize = 16;
+/// A queue keeps room for so many entries from one repair to the next.
+const ROOM: usize = 1 << 16;
+
+/// The totals of a vertex that stands for a tree. Its id is their smallest account.
+#[derive(Clone, Copy, Default, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+pub struct Weight {
+    sum: u64,
+    accounts: i64,
+    homes: u32,
+    /// In an upper forest, the lower tree that it stands for, or 0.
+    pub tree: u32,
+}
+
+impl Weight {
+    pub fn new(Totals { sum, accounts, homes, .. }: Totals, tree: u32) -> Self {
+        Self { sum, accounts, homes, tree }
+    }
+}
+
+#[derive(Clone)]
+pub struct SavedLevel {
+    tier: Tier,
+    bounds: Bounds,
+    graph: SavedGraph,
+    trees: Column<Tree>,
+    weights: Column<Weight>,
+    work: Arc<Mutex<Work>>,
+}
+
+/// What is not saved. At a cut its queues are empty, and the rest follows from the columns.
+#[derive(Default)]
+pub struct Work {
+    generation: Option<u64>,
+    /// The change in the digest of the trees that are whole rings.
+    pub digest: u64,
+    /// How many times a repair has placed a vertex.
+    pub placed: u64,
+    /// Vertices whose parent has gone, vertices in no tree with the tree that they left, and links between trees.
+    pub orphans: Vec<u32>,
+    pub lost: Vec<(u32, u32)>,
+    pub bridges: Vec<(u32, u32)>,
+    /// Changes to the number of links between two trees, which the upper forest has yet to hear of.
+    pub seams: Vec<(u32, u32, i32)>,
+    /// The trees that have changed since the last repair, with their own totals then, and those of finished repairs.
+    pub touching: Vec<(u32, Totals)>,
+    pub touched: Vec<(u32, Totals)>,
+    /// The vertices, shared now or before, that may have changed tree or sharing.
+    pub moved: Vec<u32>,
+    free_trees: Vec<u32>,
+    smallest: Smallest,
+    members: Vec<u32>,
+}
+
+pub struct Level<'a> {
+    pub tier: Tier,
+    pub bounds: Bounds,
+    pub graph: Graph<'a>,
+    pub trees: Cells<'a, Tree>,
+    /// Empty if the vertices are accounts, whose totals follow from their ids.
+    pub weights: Cells<'a, Weight>,
+    pub work: MutexGuard<'a, Work>,
+}
+
+impl SavedLevel {
+    pub fn new(scope: &Scope, name: &str, tier: Tier, bounds: Bounds) -> Self {
+        Self {
+            tier,
+            bounds,
+            graph: SavedGraph::new(scope, name),
+            trees: scope.column(&format!("{name} trees")),
+            weights: scope.column(&format!("{name} weights")),
+            work: Arc::default(),
+        }
+    }
+
+    pub fn lock(&self) -> Level<'_> {
+        let (mut work, graph) = (self.work.lock(), self.graph.lock());
+        let (trees, weights) = (self.trees.lock(), self.weights.lock());
+        let generation = Some(graph.generation() + trees.generation() + weights.generation());
+        if work.generation != generation {
+            let free = (1..trees.len() as u32).rev().filter(|&it| trees[it as usize].size == 0);
+            *work = Work { generation, free_trees: free.collect(), ..Work::default() };
+        }
+        Level { tier: self.tier, bounds: self.bounds, graph, trees, weights, work }
+    }
+}
+
+impl Level<'_> {
+    pub fn generation(&self) -> u64 {
+        self.work.generation.expect("locking has set it")
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.graph.bytes() + size_of_val(&self.trees[..]) + size_of_val(&self.weights[..])
+    }
+
+    pub fn whole_digest(&self) -> u64 {
+        self.trees.iter().map(|it| it.digest(self.bounds.giant)).fold(0, u64::wrapping_add)
+    }
+
+    pub fn needs_repair(&self) -> bool {
+        let Work { orphans, lost, bridges, seams, touching, .. } = &*self.work;
+        orphans.len() + lost.len() + bridges.len() + seams.len() + touching.len() > 0
+    }
+
+    #[inline]
+    pub fn tree(&self, tree: u32) -> &Tree {
+        &self.trees[tree as usize]
+    }
+
+    #[inline]
+    pub fn prefetch_vertex(&self, slot: u32) {
+        self.graph.prefetch_vertex(slot);
+        if !self.weights.is_empty() {
+            prefetch(&self.weights, slot as usize);
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_tree(&self, tree: u32) {
+        prefetch(&self.trees, tree as usize);
+        prefetch(&self.trees, tree as usize + 1);
+    }
+
+    #[inline]
+    pub fn prefetch_tree_of(&self, slot: u32) {
+        self.prefetch_tree(self.graph.at(slot).tree);
+    }
+
+    pub fn push(&mut self, vertex: Vertex) -> u32 {
+        if self.trees.is_empty() {
+            self.trees.push(Tree::default());
+        }
+        let slot = self.graph.push(vertex);
+        self.work.lost.extend(vertex.is_linked().then_some((slot, 0)));
+        slot
+    }
+
+    /// Adds a vertex that stands for nothing yet.
+    pub fn push_weighed(&mut self) -> u32 {
+        let slot = self.push(Vertex::at_home(u64::MAX));
+        while self.weights.len() <= slot as usize {
+            self.weights.push(Weight::default());
+        }
+        slot
+    }
+
+    #[inline]
+    pub fn totals_of(&self, slot: u32) -> Totals {
+        let it = self.graph.at(slot);
+        if let Some(&Weight { sum, accounts, homes, .. }) = self.weights.get(slot as usize) {
+            return Totals { sum, least: it.id, accounts, homes };
+        }
+        let (accounts, homes) = (1 - i64::from(it.ghosts()), u32::from(it.home().is_none()));
+        Totals { sum: mix(it.id).wrapping_mul(accounts as u64), least: it.id, accounts, homes }
+    }
+
+    /// Adds to a link's sum, and returns what that was.
+    #[inline]
+    pub fn add(&mut self, a: u32, b: u32, delta: i64) -> i64 {
+        let old = self.graph.sum(a, b);
+        let new = old + delta;
+        let was_linked = [a, b].map(|it| self.graph.at(it).is_linked());
+        self.graph.set_sum(a, b, old, new);
+        let (trees, work) = ([a, b].map(|it| self.graph.at(it).tree), &mut *self.work);
+        let is_seam = trees[0] != trees[1] && !trees.contains(&0);
+        if old <= 0 && new > 0 {
+            for (end, slot) in [a, b].into_iter().enumerate() {
+                if trees[end] == 0 && !was_linked[end] {
+                    work.lost.push((slot, 0));
+                }
+            }
+            if is_seam {
+                work.bridges.push((a, b));
+                work.seams.push((trees[0], trees[1], 1));
+            }
+        } else if old > 0 && new <= 0 {
+            work.seams.extend(is_seam.then_some((trees[0], trees[1], -1)));
+            for (near, far) in [(a, b), (b, a)] {
+                if self.graph.at(near).parent == far || !self.graph.at(near).is_linked() {
+                    work.orphans.push(near);
+                }
+            }
+        }
+        old
+    }
+
+    /// Gives a vertex another id, home, ghosts, flags or weight.
+    #[inline]
+    pub fn replace(
+        &mut self,
+        slot: u32,
+        new: Vertex,
+        weight: Option<Weight>,
+        witness: &mut impl Witness,
+    ) {
+        let old = *self.graph.at(slot);
+        let weight = weight.filter(|it| *it != self.weights[slot as usize]);
+        if old == new && weight.is_none() {
+            return;
+        }
+        debug_assert_eq!((old.tree, old.degree()), (new.tree, new.degree()));
+        witness.slot(self.tier, slot, &old);
+        let before = self.totals_of(slot);
+        if old != new {
+            *self.graph.at_mut(slot) = new;
+        }
+        weight.inspect(|&it| *self.weights.at_mut(slot) = it);
+        if old.is_shared() != new.is_shared() || old.home() != new.home() {
+            self.work.moved.push(slot);
+        }
+        if old.tree == 0 {
+            self.work.lost.extend((new.is_linked() && !old.is_linked()).then_some((slot, 0)));
+            return;
+        }
+        let after = self.totals_of(slot);
+        if before != after || old.is_shared() != new.is_shared() {
+            let tree = self.touch(old.tree, witness);
+            tree.subtract(before);
+            tree.add(after, false);
+            tree.shared = tree.shared + u32::from(new.is_shared()) - u32::from(old.is_shared());
+        }
+        if new.id != old.id {
+            self.note_member(slot, old.tree);
+        }
+        self.work.orphans.extend((!new.is_linked()).then_some(slot));
+    }
+
+    /// Lets a tree change, and lists it for the next repair.
+    #[inline]
+    pub fn touch(&mut self, tree: u32, witness: &mut impl Witness) -> &mut Tree {
+        let it = self.trees.at_mut(tree);
+        if !it.is(Tree::TOUCHED) {
+            witness.tree(self.tier, tree, it);
+            it.flags |= Tree::TOUCHED;
+            self.work.digest = self.work.digest.wrapping_sub(it.digest(self.bounds.giant));
+            self.work.touching.push((tree, it.own_totals()));
+        }
+        it
+    }
+
+    pub fn new_tree(&mut self, root: u32, witness: &mut impl Witness) -> u32 {
+        self.work.free_trees.iter().rev().nth(4).inspect(|&&it| self.prefetch_tree(it));
+        let tree = self.work.free_trees.pop().unwrap_or_else(|| self.trees.push(Tree::default()));
+        let it = self.touch(tree, witness);
+        assert_eq!(it.label, 0, "an empty tree has given up its label");
+        let flags = Tree::TOUCHED | Tree::MAY_MERGE;
+        *it = Tree { least: u64::MAX, root, flags, ..Tree::default() };
+        tree
+    }
+
+    /// The tree that has taken this one in.
+    #[inline]
+    pub fn survivor(&self, mut tree: u32) -> u32 {
+        while self.tree(tree).is(Tree::MERGED) {
+            tree = self.tree(tree).root;
+        }
+        tree
+    }
+
+    #[inline]
+    pub fn note_member(&mut self, slot: u32, tree: u32) {
+        if self.tree(tree).is(Tree::HAS_SMALLEST) {
+            self.work.smallest.note(tree, slot, self.graph.at(slot).id);
+        }
+    }
+
+    /// Frees a touched tree if it is empty, or else makes sure of its smallest id. Returns the cost.
+    pub fn settle(&mut self, tree: u32) -> usize {
+        let it = *self.tree(tree);
+        if it.size == 0 {
+            self.work.free_trees.push(tree);
+            if it.is(Tree::HAS_SMALLEST) {
+                self.work.smallest.forget(tree);
+            }
+        } else if it.is(Tree::STALE) {
+            let kept =
+                it.is(Tree::HAS_SMALLEST).then(|| self.work.smallest.least(tree, &self.graph));
+            let Some(least) = kept.flatten() else { return self.search_least(tree) };
+            self.trees.at_mut(tree).least = least;
+        }
+        1
+    }
+
+    fn search_least(&mut self, tree: u32) -> usize {
+        let (mut members, size) = (std::mem::take(&mut self.work.members), self.tree(tree).size);
+        if size as usize * SCANNED_ONE_IN < self.graph.vertices().len() {
+            self.walk(tree, &mut members);
+        } else {
+            let all = (0..).zip(self.graph.vertices());
+            members.extend(all.filter(|it| it.1.tree == tree).map(|it| it.0));
+        }
+        let least = members.iter().map(|&it| self.graph.at(it).id).min();
+        let has_smallest = self.work.smallest.keep(tree, &members, &self.graph);
+        let it = self.trees.at_mut(tree);
+        it.least = least.expect("the tree has vertices");
+        it.flags = it.flags & !Tree::HAS_SMALLEST | (Tree::HAS_SMALLEST * u32::from(has_smallest));
+        members.clear();
+        members.shrink_to(ROOM);
+        self.work.members = members;
+        size as usize
+    }
+
+    /// Counts the touched tree with this index in the digest again.
+    pub fn release(&mut self, index: usize) -> Option<usize> {
+        self.work.touching.get(index + 12).inspect(|it| self.prefetch_tree(it.0));
+        let it = self.trees.at_mut(self.work.touching.get(index)?.0);
+        (it.flags, it.promised) = (it.flags & (Tree::MERGED | Tree::HAS_SMALLEST), 0);
+        self.work.digest = self.work.digest.wrapping_add(it.digest(self.bounds.giant));
+        Some(1)
+    }
+
+    /// Ends a repair, whose touched trees have all been released.
+    pub fn finish(&mut self) {
+        let work = &mut *self.work;
+        if work.touched.is_empty() {
+            std::mem::swap(&mut work.touched, &mut work.touching);
+        }
+        work.touched.append(&mut work.touching);
+        work.seams.clear();
+        work.seams.shrink_to(ROOM);
+        work.orphans.shrink_to(ROOM);
+        work.lost.shrink_to(ROOM);
+        work.bridges.shrink_to(ROOM);
+    }
+
+    /// Adds a tree's vertices to `members`.
+    pub fn walk(&self, tree: u32, members: &mut Vec<u32>) {
+        let (graph, mut done) = (&self.graph, members.len());
+        let end = done + self.tree(tree).size as usize;
+        members.push(self.tree(tree).root);
+        while let Some(&slot) = members.get(done).filter(|_| members.len() < end) {
+            done += 1;
+            members.get(done + 8).inspect(|&&it| graph.prefetch_list(it, 0));
+            members.get(done + 4).inspect(|&&it| graph.prefetch_neighbours(it));
+            members.extend(graph.neighbours(slot).filter(|&it| graph.at(it).parent == slot));
+        }
+    }
+}

@@ -1,0 +1,31 @@
+//! A spanning forest of one worker's graph, with each tree's totals. The shards and the top each keep one.
+//!
+//! Links change at once, and a *repair* then mends the trees for a whole batch. It costs the subtrees that were cut
+//! off and the smaller sides of merges.
+//!
+//! Trees are kept small. A link between two trees that are left apart is a *seam*, and the trees that have seams are
+//! the vertices of an *upper* forest, which has no bounds. A link that joins or parts two huge groups then relabels
+//! their trees there, and not their accounts.
+//!
+//! | To see | Read |
+//! |---|---|
+//! | What is saved of a tree, and the bounds | `tree` |
+//! | One tier's vertices and trees, and their totals | `level`, `least` |
+//! | How a tier is mended | `repair` |
+//! | The two tiers together | `tiers`, `seams` |
+
+mod budget;
+mod least;
+mod level;
+mod repair;
+mod seams;
+#[cfg(test)]
+mod tests;
+mod tiers;
+mod tree;
+mod witness;
+
+pub use budget::Cursor;
+pub use tiers::{Forest, SavedForest};
+pub use tree::{Bounds, Totals, Tree};
+pub use witness::{Tier, Witness};

@@ -1,0 +1,359 @@
+//! Makes one tier's trees span its graph again. Each step works through a queue, so that it can prefetch and stop.
+//!
+//! 1. An orphan takes another parent of lower rank in its tree, or is *lost* and orphans its children.
+//! 2. Lost vertices join a neighbour's tree, or else start new ones, from the busiest first.
+//! 3. Linked trees are merged if the bounds allow it: first their totals, and then the smaller one's vertices.
+//! 4. Empty trees are freed, and the others make sure of their smallest ids.
+
+use super::budget::Cursor;
+use super::level::Level;
+use super::tree::Tree;
+use super::witness::Witness;
+use crate::graph::Vertex;
+
+/// A vertex of this degree takes a rank this far above its parent's, so that other neighbours can replace that parent.
+const BUSY: u32 = 16;
+
+/// What trees spread over.
+#[derive(Clone, Copy, PartialEq)]
+enum Over {
+    /// The vertices that each has just lost. These come first, since a ghost that changes tree costs a message.
+    Back,
+    Lost,
+    Merged,
+}
+
+#[derive(Clone, Copy, Default)]
+enum Step {
+    #[default]
+    CutOff,
+    Join(Over),
+    Flood(Over),
+    Plant,
+    Unite,
+    Cross,
+    Settle,
+}
+
+/// How far a repair has got.
+#[derive(Default)]
+pub struct Repair {
+    step: Step,
+    cursor: Cursor,
+    /// The vertices that have been placed, and whose neighbours have not been looked at.
+    queue: Vec<u32>,
+    flooded: Cursor,
+    /// The lost vertices that left a heavy tree, and later those that may start a tree.
+    chosen: Vec<(u32, u32)>,
+    planted: usize,
+}
+
+impl Repair {
+    /// Returns `None` if the budget was spent first.
+    pub fn run(
+        &mut self,
+        level: &mut Level,
+        budget: &mut usize,
+        witness: &mut impl Witness,
+    ) -> Option<()> {
+        let Self { step, cursor, queue, flooded, chosen, planted } = self;
+        let mut mender = Mender { level, queue, witness };
+        loop {
+            *step = match *step {
+                Step::CutOff => {
+                    cursor.run(budget, |at| mender.cut_off(at, chosen))?;
+                    mender.level.work.orphans.clear();
+                    Step::Join(Over::Back)
+                }
+                Step::Join(over) => {
+                    cursor.run(budget, |at| mender.join(chosen, at, over))?;
+                    Step::Flood(over)
+                }
+                Step::Flood(over) => {
+                    flooded.run(budget, |at| mender.spread(at, over))?;
+                    mender.queue.clear();
+                    match over {
+                        Over::Back => {
+                            chosen.clear();
+                            std::mem::swap(chosen, &mut mender.level.work.lost);
+                            Step::Join(Over::Lost)
+                        }
+                        Over::Lost => {
+                            mender.choose_roots(chosen);
+                            Step::Plant
+                        }
+                        Over::Merged => Step::Settle,
+                    }
+                }
+                Step::Plant => {
+                    while {
+                        flooded.run(budget, |at| mender.spread(at, Over::Lost))?;
+                        mender.queue.clear();
+                        mender.plant(chosen, planted)
+                    } {}
+                    chosen.clear();
+                    *planted = 0;
+                    Step::Unite
+                }
+                Step::Unite => {
+                    cursor.run(budget, |at| mender.unite(at))?;
+                    Step::Cross
+                }
+                Step::Cross => {
+                    cursor.run(budget, |at| mender.cross(at))?;
+                    mender.level.work.bridges.clear();
+                    Step::Flood(Over::Merged)
+                }
+                Step::Settle => {
+                    cursor.run(budget, |at| mender.settle(at))?;
+                    queue.shrink_to(1 << 16);
+                    chosen.shrink_to(1 << 16);
+                    *step = Step::CutOff;
+                    return Some(());
+                }
+            };
+        }
+    }
+}
+
+/// The steps. Each sees to the entry `at` of a queue and returns the cost, or `None` if the queue has ended.
+struct Mender<'a, 'b, W> {
+    level: &'a mut Level<'b>,
+    queue: &'a mut Vec<u32>,
+    witness: &'a mut W,
+}
+
+impl<W: Witness> Mender<'_, '_, W> {
+    #[inline]
+    fn cut_off(&mut self, at: usize, left_heavy: &mut Vec<(u32, u32)>) -> Option<usize> {
+        let level = &mut *self.level;
+        let orphans = &level.work.orphans;
+        let slot = *orphans.get(at)?;
+        orphans.get(at + 16).inspect(|&&it| level.prefetch_vertex(it));
+        orphans.get(at + 10).inspect(|&&it| level.graph.prefetch_list(it, 0));
+        if let Some(&it) = orphans.get(at + 5) {
+            level.graph.prefetch_neighbours(it);
+            level.prefetch_tree_of(it);
+        }
+        let (graph, work, it) = (&level.graph, &mut *level.work, *level.graph.at(slot));
+        if it.tree == 0 || it.parent == 0 && it.is_linked() {
+            return Some(1);
+        }
+        let (list, orphans, seams) = (graph.list(slot), work.orphans.len(), work.seams.len());
+        for (index, &far) in list.iter().enumerate() {
+            list.get(index + 16).inspect(|&&it| graph.prefetch_vertex(it));
+            let other = graph.at(far);
+            if other.tree == it.tree && other.rank < it.rank {
+                work.orphans.truncate(orphans);
+                work.seams.truncate(seams);
+                if it.parent != far {
+                    level.graph.at_mut(slot).parent = far;
+                }
+                return Some(2 + index);
+            } else if other.parent == slot {
+                work.orphans.push(far);
+            } else if other.tree != 0 && other.tree != it.tree {
+                work.seams.push((it.tree, other.tree, -1));
+            }
+        }
+        let (cost, totals, heavy) = (2 + list.len(), level.totals_of(slot), level.bounds.heavy());
+        let tree = level.touch(it.tree, self.witness);
+        tree.subtract(totals);
+        (tree.size, tree.shared) = (tree.size - 1, tree.shared - u32::from(it.is_shared()));
+        if it.is_linked() {
+            left_heavy.extend((tree.size >= heavy).then_some((slot, it.tree)));
+            level.work.lost.push((slot, it.tree));
+        }
+        self.witness.slot(level.tier, slot, &it);
+        let lost = level.graph.at_mut(slot);
+        (lost.tree, lost.parent, lost.rank) = (0, 0, it.tree);
+        level.work.moved.extend(it.is_shared().then_some(slot));
+        Some(cost)
+    }
+
+    #[inline]
+    fn join(&mut self, lost: &[(u32, u32)], at: usize, over: Over) -> Option<usize> {
+        let (&(slot, old), level, graph) = (lost.get(at)?, &*self.level, &self.level.graph);
+        lost.get(at + 20).inspect(|it| level.prefetch_vertex(it.0));
+        let ahead =
+            |by: usize| lost.get(at + by).map(|it| it.0).filter(|&it| graph.at(it).tree == 0);
+        ahead(15).inspect(|&it| graph.prefetch_list(it, 0));
+        ahead(10).inspect(|&it| graph.prefetch_neighbours(it));
+        if let Some(it) = ahead(5) {
+            graph.neighbours(it).take(4).for_each(|it| level.prefetch_tree_of(it));
+        }
+        if graph.at(slot).tree != 0 {
+            return Some(1);
+        }
+        let cost = 2 + graph.at(slot).degree() as usize;
+        let placed = graph.neighbours(slot).filter(|&it| graph.at(it).tree != 0);
+        let placed = placed.filter(|&it| self.takes(graph.at(it).tree, slot, over));
+        let parent = placed.min_by_key(|&it| (graph.at(it).tree != old, graph.at(it).rank));
+        if let Some(parent) = parent {
+            self.place(slot, parent, graph.at(parent).tree);
+        }
+        Some(cost)
+    }
+
+    /// Whether a tree may take in a vertex of no tree or another. It needs no room for a leaf, or for one that it had
+    /// before. A large hub is left to be a root, so that it is not cut off again.
+    #[inline]
+    fn takes(&self, tree: u32, slot: u32, over: Over) -> bool {
+        let (level, vertex) = (&*self.level, self.level.graph.at(slot));
+        let has_room = |it: &Tree| it.size.saturating_add(it.promised) < level.bounds.full;
+        let is_taken = match over {
+            Over::Merged => return level.survivor(vertex.tree) == tree,
+            Over::Back => vertex.rank == tree,
+            Over::Lost => vertex.rank == tree || vertex.degree() == 1 || has_room(level.tree(tree)),
+        };
+        is_taken && vertex.degree() < level.bounds.heavy().max(2)
+    }
+
+    #[inline]
+    fn place(&mut self, slot: u32, parent: u32, tree: u32) {
+        let level = &mut *self.level;
+        let old = *level.graph.at(slot);
+        if old.tree == 0 {
+            let totals = level.totals_of(slot);
+            let it = level.touch(tree, self.witness);
+            it.add(totals, false);
+            (it.size, it.shared) = (it.size + 1, it.shared + u32::from(old.is_shared()));
+            it.promised = it.promised.saturating_add(old.degree());
+        }
+        let step = if old.degree() >= BUSY { BUSY } else { 1 };
+        let rank = level.graph.at(parent).rank.checked_add(step).expect("ranks fit in 32 bits");
+        self.witness.slot(level.tier, slot, &old);
+        let it = level.graph.at_mut(slot);
+        (it.tree, it.parent, it.rank) = (tree, parent, rank);
+        level.work.placed += 1;
+        level.work.moved.extend(old.is_shared().then_some(slot));
+        // A leaf's only neighbour is its parent.
+        if old.degree() > u32::from(parent != 0) {
+            it.set(Vertex::QUEUED, old.tree == 0);
+            level.graph.prefetch_list(slot, 0);
+            self.queue.push(slot);
+        }
+        level.note_member(slot, tree);
+    }
+
+    /// Spreads a queued vertex's tree to its neighbours, and counts its seams.
+    #[inline]
+    fn spread(&mut self, at: usize, over: Over) -> Option<usize> {
+        let (slot, graph) = (*self.queue.get(at)?, &mut self.level.graph);
+        self.queue.get(at + 12).inspect(|&&it| graph.prefetch_vertex(it));
+        self.queue.get(at + 6).inspect(|&&it| graph.prefetch_neighbours(it));
+        graph.at_mut(slot).set(Vertex::QUEUED, false);
+        let (tree, room) = (graph.at(slot).tree, graph.list(slot).len());
+        for index in 0..room {
+            let graph = &self.level.graph;
+            let list = graph.list(slot);
+            list.get(index + 16).inspect(|&&it| graph.prefetch_vertex(it));
+            let (far, other) = (list[index], graph.at(list[index]));
+            if far == 0 || other.tree == tree {
+            } else if over == Over::Merged || other.tree == 0 {
+                if self.takes(tree, far, over) {
+                    self.place(far, slot, tree);
+                }
+            } else if !other.is(Vertex::QUEUED) {
+                let seam = (tree, other.tree, 1);
+                self.level.work.bridges.push((slot, far));
+                self.level.work.seams.push(seam);
+            }
+        }
+        Some(1 + room)
+    }
+
+    /// Keeps the vertices that are still lost, with the busiest first.
+    fn choose_roots(&self, lost: &mut Vec<(u32, u32)>) {
+        let (graph, mut kept, mut busy) = (&self.level.graph, 0, 0);
+        for at in 0..lost.len() {
+            lost.get(at + 16).inspect(|it| graph.prefetch_vertex(it.0));
+            let (slot, it) = (lost[at].0, graph.at(lost[at].0));
+            if it.tree == 0 && it.is_linked() {
+                lost[kept] = (slot, it.degree());
+                if it.degree() >= BUSY {
+                    lost.swap(busy, kept);
+                    busy += 1;
+                }
+                kept += 1;
+            }
+        }
+        lost.truncate(kept);
+        lost[..busy].sort_unstable_by_key(|&(slot, degree)| (!degree, slot));
+    }
+
+    /// Starts a tree at the next of `roots` that is still lost. Returns whether there was one.
+    #[inline]
+    fn plant(&mut self, roots: &[(u32, u32)], next: &mut usize) -> bool {
+        while let Some(&(root, _)) = roots.get(*next) {
+            *next += 1;
+            roots.get(*next + 12).inspect(|it| self.level.prefetch_vertex(it.0));
+            roots.get(*next + 6).inspect(|it| self.level.graph.prefetch_neighbours(it.0));
+            if self.level.graph.at(root).tree == 0 {
+                let tree = self.level.new_tree(root, self.witness);
+                self.place(root, 0, tree);
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Gives the larger of a bridge's two trees the smaller one's totals, or else drops the bridge.
+    #[inline]
+    fn unite(&mut self, at: usize) -> Option<usize> {
+        let level = &mut *self.level;
+        let bridges = &level.work.bridges;
+        let &(a, b) = bridges.get(at)?;
+        if let Some(&(a, b)) = bridges.get(at + 16) {
+            [a, b].into_iter().for_each(|it| level.graph.prefetch_vertex(it));
+        }
+        if let Some(&(a, b)) = bridges.get(at + 8) {
+            [a, b].into_iter().for_each(|it| level.prefetch_tree_of(it));
+        }
+        let [small, large] = {
+            let mut trees = [a, b].map(|it| level.survivor(level.graph.at(it).tree));
+            trees.sort_by_key(|&it| level.tree(it).size);
+            trees
+        };
+        let it = level.tree(small);
+        let may_merge = it.size <= level.bounds.small
+            || it.is(Tree::MAY_MERGE) && it.size < level.bounds.heavy();
+        if small == large || !may_merge || !level.graph.has_link(a, b) {
+            level.work.bridges[at] = (0, 0);
+            return Some(2);
+        }
+        let emptied = level.touch(small, self.witness);
+        let old = *emptied;
+        (emptied.size, emptied.shared, emptied.root) = (0, 0, large);
+        emptied.flags |= Tree::MERGED;
+        let it = level.touch(large, self.witness);
+        it.add(old.totals(), old.is(Tree::STALE));
+        (it.size, it.shared) = (it.size + old.size, it.shared + old.shared);
+        Some(4)
+    }
+
+    /// Starts a survivor's flood across a bridge.
+    #[inline]
+    fn cross(&mut self, at: usize) -> Option<usize> {
+        let bridges = &self.level.work.bridges;
+        let &(a, b) = bridges.get(at)?;
+        if let Some(&(a, b)) = bridges.get(at + 12) {
+            [a, b].into_iter().for_each(|it| self.level.graph.prefetch_vertex(it));
+        }
+        for (near, far) in [(a, b), (b, a)] {
+            let (tree, other) = (self.level.graph.at(near).tree, self.level.graph.at(far).tree);
+            if tree != other && self.level.survivor(other) == tree {
+                self.place(far, near, tree);
+            }
+        }
+        Some(2)
+    }
+
+    #[inline]
+    fn settle(&mut self, at: usize) -> Option<usize> {
+        let touching = &self.level.work.touching;
+        touching.get(at + 12).inspect(|it| self.level.prefetch_tree(it.0));
+        let tree = touching.get(at)?.0;
+        Some(self.level.settle(tree))
+    }
+}

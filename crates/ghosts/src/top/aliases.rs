@@ -1,0 +1,106 @@
+//! What the workers have been told of each alias, and which old giant each new one continues. It is not saved.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+
+use foldhash::fast::FixedState;
+use hashbrown::HashMap;
+
+use super::messages::{FromTop, Giant};
+use crate::look_up::Ring;
+
+struct Holder {
+    worker: u16,
+    has_heard: bool,
+    labels: u32,
+}
+
+#[derive(Default)]
+struct Alias {
+    /// Its ring when the last epoch ended, if that was a giant.
+    told: Option<Ring>,
+    /// In order of worker.
+    holders: Vec<Holder>,
+}
+
+#[derive(Default)]
+pub struct Aliases {
+    aliases: HashMap<u32, Alias, FixedState>,
+    /// About how many accounts have gone from each old giant to each new one, by their names.
+    flows: BTreeMap<(u64, u64), i64>,
+    /// The old giant that each new one continues, and the names of those old ones.
+    continues: BTreeMap<u64, u64>,
+    continued: BTreeSet<u64>,
+}
+
+impl Aliases {
+    /// The giant that a tree was in when the last epoch ended.
+    pub fn told(&self, alias: u32) -> Option<Ring> {
+        self.aliases.get(&alias)?.told
+    }
+
+    /// Counts one of a worker's labels in or out.
+    pub fn hold(&mut self, alias: u32, worker: u16, delta: i32) {
+        let holders = &mut self.aliases.entry(alias).or_default().holders;
+        let at = holders.binary_search_by_key(&worker, |it| it.worker).unwrap_or_else(|at| {
+            holders.insert(at, Holder { worker, has_heard: false, labels: 0 });
+            at
+        });
+        holders[at].labels = holders[at].labels.strict_add_signed(delta);
+    }
+
+    /// Notes accounts that were in the giant of `alias`, and are in `ring`.
+    pub fn flow(&mut self, alias: u32, ring: Ring, accounts: i64) {
+        if let Some(old) = self.told(alias) {
+            *self.flows.entry((old.id, ring.id)).or_default() += accounts;
+        }
+    }
+
+    /// Pairs old giants with new ones, from the largest flow down.
+    pub fn pair(&mut self) {
+        let mut flows = Vec::from_iter(std::mem::take(&mut self.flows));
+        flows.sort_by_key(|&((old, new), accounts)| (Reverse(accounts), old != new));
+        (self.continues, self.continued) = Default::default();
+        for ((old, new), _) in flows {
+            if !self.continues.contains_key(&new) && self.continued.insert(old) {
+                self.continues.insert(new, old);
+            }
+        }
+    }
+
+    /// Tells an alias's holders what they do not know. `ring` is its giant, if it is in one. Returns the cost.
+    pub fn tell(
+        &mut self,
+        alias: u32,
+        ring: Option<Ring>,
+        out: &mut impl FnMut(u16, FromTop),
+    ) -> usize {
+        let Some(it) = self.aliases.get_mut(&alias) else { return 1 };
+        let giant = ring.map(|ring| {
+            let namesake = || (!self.continued.contains(&ring.id)).then_some(ring.id);
+            Giant {
+                alias,
+                ring,
+                continues: self.continues.get(&ring.id).copied().or_else(namesake),
+            }
+        });
+        let is_news = it.told != ring || giant.is_some_and(|it| it.continues != Some(it.ring.id));
+        let cost = 4 + it.holders.len();
+        it.told = ring;
+        it.holders.retain_mut(|holder| {
+            if holder.labels == 0 {
+                out(holder.worker, FromTop::Forget { alias });
+            } else if !std::mem::replace(&mut holder.has_heard, true) || is_news {
+                out(
+                    holder.worker,
+                    FromTop::Giant(giant.expect("only a giant's labels have aliases")),
+                );
+            }
+            holder.labels > 0
+        });
+        if it.holders.is_empty() {
+            self.aliases.remove(&alias);
+        }
+        cost
+    }
+}

@@ -1,0 +1,43 @@
+//! What the top hears and says. A label is `port * workers + worker`.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::forest::Totals;
+use crate::look_up::Ring;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToTop {
+    /// These replace the label's last. With a giant's accounts it stays at the top, even with no edge.
+    Totals { label: u32, totals: Totals },
+    /// Two labels are in one ring while these add up to more than zero.
+    Edge { a: u32, b: u32, delta: i8 },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Verdict {
+    Ring(Ring),
+    /// The ring of this alias.
+    Giant(u32),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Giant {
+    pub alias: u32,
+    pub ring: Ring,
+    /// The ring of the last epoch that it continues. In an epoch with no such message, a giant continues itself.
+    pub continues: Option<u64>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum FromTop {
+    /// It holds until the next for that label, and may be the same as the last.
+    Verdict {
+        label: u32,
+        verdict: Verdict,
+    },
+    Giant(Giant),
+    /// None of the worker's labels in use has this alias any more.
+    Forget {
+        alias: u32,
+    },
+}
