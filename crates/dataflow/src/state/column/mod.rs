@@ -16,6 +16,8 @@ mod item;
 mod pages;
 mod saving;
 mod span;
+#[cfg(test)]
+mod tests;
 
 use std::any::Any;
 use std::ops::{Deref, Range};

@@ -71,10 +71,11 @@ pub(super) fn save_some<T: Pod>(
         saving.next += usize::from(saving.items.is_empty());
     }
     let next = saving.next;
-    saver.briefly(|contents| match next {
-        SegmentSet::COUNT => contents.finish_saving(),
-        _ => contents.saving = Some(saving),
-    })?;
+    match next {
+        // The changes are freed with `saving`, once the lock has been let go.
+        SegmentSet::COUNT => saver.briefly(Contents::finish_saving)?,
+        _ => saver.briefly(|contents| contents.saving = Some(saving))?,
+    }
     Some(next)
 }
 
@@ -125,8 +126,12 @@ impl<T: Pod> Saver<'_, T> {
     fn at_cut(&self, segment: usize, chosen: &Chosen) -> Option<Vec<T>> {
         let most = item::most_elements::<T>();
         let mut values = Vec::with_capacity(chosen.indexes.len());
+        // The lock is not held while fresh memory is faulted in.
+        let mut copies = vec![T::zeroed(); most.min(chosen.indexes.len())];
         for indexes in chosen.indexes.chunks(most) {
-            self.briefly(|it| values.extend(indexes.iter().map(|&at| it.array[at as usize])))?;
+            copies.clear();
+            self.briefly(|it| copies.extend(indexes.iter().map(|&at| it.array[at as usize])))?;
+            values.extend_from_slice(&copies);
         }
         let (mut read, mut is_done) = (0, values.is_empty());
         while !is_done {
