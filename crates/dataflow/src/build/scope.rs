@@ -104,7 +104,7 @@ impl Scope {
 
     /// This worker's part of a map that lasts from epoch to epoch. The engine saves and restores it.
     ///
-    /// It is the only memory that survives a failure. An operator may keep anything else only
+    /// Only such maps and [columns](Scope::column) survive a failure. An operator may keep anything else only
     /// while it holds a capability, or as a cache that it can do without.
     ///
     /// A worker may hold only the keys that [`Stream::exchange`] sends to it. That is checked when a

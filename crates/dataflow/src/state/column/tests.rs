@@ -313,3 +313,16 @@ fn a_checkpoint_of_another_type_or_cut_short_is_refused() {
     assert!(read(0, &item) && !read(1, &item));
     assert!((0..item.len()).all(|end| !read(0, &item[..end])));
 }
+
+#[test]
+fn zeros_at_the_end_of_a_column_are_restored_though_none_is_written() {
+    let (worker, mut chain) = Worker::<u32>::saved(10);
+    worker.column.lock().push_zeros(LARGE);
+    worker.cut(0, 1, SegmentSet::NONE);
+    chain.extend(worker.save_all(1));
+    worker.cuts.make(Cut::full(Epoch(2)));
+    for chain in [chain, worker.save_all(2)] {
+        assert!(bytes_of(&chain) < 200);
+        assert!(Worker::new(3).restore(&chain).unwrap().holds(&worker.column.lock()));
+    }
+}
