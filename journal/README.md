@@ -25,6 +25,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [collections](collections.md) | Sum every epoch's changes in place, in keyed state, and let only aggregates wait for a frontier. |
+| [columns](columns.md) | Keep one bit and one old value for each element that changes, and save only the words that differ, in byte planes. |
 | [cost-of-workers-and-bytes](cost-of-workers-and-bytes.md) | Gather small deliveries until the close, let frames share a header, and pack edges, labels, ids and probes. |
 | [early-cut-off](early-cut-off.md) | End the early part of an epoch's input before the close, so that most of its solving is done by then. |
 | [engine-modules](engine-modules.md) | Fail on any import cycle between modules, and keep digests and epoch 0 out of the engine's core. |

@@ -20,13 +20,13 @@ increment all use that one log.
 - **A save copies, and then patches.** It takes under 56 KiB at each hold of the lock. It compares and packs without the
   lock, and needs a few times one segment's size for that.
 - **An image is the changes from an empty column,** so there is one encoding and one reader, and zeros cost nothing.
-- **Pages have 1,024 elements,** where the plan had 4,096. Gaps are counted within a segment, so the size of a page costs
-  no bytes, and smaller ones spread a small column over more segments.
+- **Pages have 1,024 elements,** where the plan had 4,096. Gaps are counted within a segment, so the size of a page
+  costs no bytes, and smaller ones spread a small column over more segments.
 - **A column of over 2 MiB is a mapping of its own,** and grows by `mremap`. Going from 1 to 2 GiB took 0.4 ms. A `Vec`
   under mimalloc is copied. Reserving all 2^32 elements at the start would have been simpler, but takes 128 GiB of
   address space for one column, which `ulimit -v` or strict overcommit refuses. Those two were argued, and not measured.
-- **Logs count towards the limit on undo logs.** Over it, they are dropped and the bits stay. The next increment then has
-  whole elements, as in the second row below. An unfinished save keeps the log that it needs, which is not counted.
+- **Logs count towards the limit on undo logs.** Over it, they are dropped and the bits stay. The next increment then
+  has whole elements, as in the second row below. An unfinished save keeps the log that it needs, which is not counted.
 
 ## The bytes of an increment
 
@@ -72,8 +72,9 @@ column of 2 GB. We did not separate the holder's work from its being descheduled
 
 ## What we got wrong
 
-- The first runs had pushes of 66 to 97 ns, and some that stalled for 12 ms. We suspected growth, but no `mremap` took
-  over 0.4 ms. The stalls went in later runs, and were most likely the virtual machine's first touch of its own memory.
+- With the system allocator's defaults, the first runs had pushes of 66 to 97 ns, and some that stalled for 12 ms. We
+  suspected growth, but no `mremap` took over 0.4 ms. The stalls went in later runs of the smaller column, and were most
+  likely the virtual machine's first touch of its own memory.
 - The save at first wrote its copies into fresh memory under the lock, and freed the last span's log there too.
 - With the length of a column that ends in zeros left unsaved, the random test still passed. That case has its own test.
 
