@@ -35,6 +35,8 @@ mod ids;
 
 mod limits;
 
+mod load;
+
 mod look_up;
 
 mod map;

@@ -20,10 +20,12 @@ pub struct Limits {
     pub moved: u32,
     /// About how many pairs of new accounts go to one worker, before the next has its turn.
     pub born: u32,
-    /// The size of a load's lots, in vertices and link ends.
-    pub block: u32,
-    /// An owner that meets twice so many new accounts in an epoch may stage them for a load.
-    pub bulk: usize,
+    /// The most that a load keeps together. A link end weighs one, and an account four.
+    pub piece: u32,
+    /// An owner that meets so many new accounts in an epoch may stage the rest for a load.
+    pub staged: usize,
+    /// About how many rows of a load a worker sends on, before it waits for all to be stored.
+    pub in_flight: usize,
     /// The feed of an epoch lists at most one in this many of a worker's accounts. Any others that
     /// change ring are found when it is read.
     pub listed_one_in: u64,
@@ -42,8 +44,9 @@ impl Default for Limits {
             sweep: 20,
             moved: 256,
             born: 1 << 14,
-            block: 1 << 18,
-            bulk: 1 << 15,
+            piece: 1 << 16,
+            staged: 1 << 16,
+            in_flight: 1 << 18,
             listed_one_in: 64,
             step: 1 << 13,
         }
@@ -63,8 +66,9 @@ impl Limits {
             sweep: one_of(&[1, 1, 3, 20]) as usize,
             moved: one_of(&[0, 4, 256, 256]),
             born: one_of(&[1, 30, 10_000]),
-            block: one_of(&[16, 40, 200, 10_000]),
-            bulk: one_of(&[1, 4, 10_000, 10_000]) as usize,
+            piece: one_of(&[2, 16, 40, 200]),
+            staged: one_of(&[0, 4, 1 << 16, 1 << 16]) as usize,
+            in_flight: one_of(&[3, 100, 10_000]) as usize,
             listed_one_in: one_of(&[1, 8, 10_000]).into(),
             step: one_of(&[1, 7, 1000]) as usize,
         }

@@ -1,0 +1,28 @@
+//! Chooses the homes of very many new accounts, before any of their links is stored.
+//!
+//! A new account usually takes its first neighbour's home. That would scatter a graph that arrives all at once, and
+//! fill the top with open trees. So an owner that meets very many new accounts in an epoch *stages* their rows.
+//!
+//! | Round | What happens | Read |
+//! |---|---|---|
+//! | With the rows | Owners collect both ends of each staged link, and name the hubs | `staging` |
+//! | Two | They sort the ends, and give each account a vertex | `staged` |
+//! | Some sixty | A search cuts the links into connected *pieces*, and deals each to a shard | `search`, `dealer` |
+//! | One | Owners write the homes | `rounds` |
+//! | As many as it takes | They send the rows on, a bounded number in each round | `rounds` |
+//!
+//! The invariant is that each staged change is sent on exactly once. No answer depends on anything else here.
+
+mod dealer;
+mod message;
+mod owner;
+mod rounds;
+mod search;
+mod staged;
+mod staging;
+#[cfg(test)]
+mod tests;
+
+pub use self::message::Message;
+pub use self::owner::Owner;
+pub use self::rounds::Load;

@@ -1,0 +1,253 @@
+//! When an owner begins to stage, and what it does in each round of the load.
+
+use super::dealer::{ACCOUNT, Dealer};
+use super::message::Message;
+use super::owner::Owner;
+use super::search::Search;
+use super::staged::{Bucket, GROUP, Role, Stage};
+use super::staging::{BUCKETS, Keys, Staging};
+use crate::change::mix;
+use crate::ids::Home;
+use crate::limits::Limits;
+
+/// A load is needless unless the new accounts are one in so many of the old.
+const NEW_ONE_IN: usize = 64;
+/// The share of the vertices that have had the chance to start a search grows by this factor in each round.
+/// The slower it grows, the more seldom a second search starts in a ring that the first would have covered.
+const GROWTH: f64 = 1.25;
+/// So many rounds after every vertex has had its chance, all start that have not been reached.
+const LAST_START: u32 = 7;
+const LAST_OFFERS: u32 = LAST_START + 1;
+const WRITING: u32 = LAST_OFFERS + 1;
+/// No piece is heavier than one part in so many of a shard, or the shards would be uneven.
+const PIECES_A_SHARD: u64 = 64;
+/// To sort or look at so many ends or places costs about as much as a message does.
+const LOOKS_A_MESSAGE: usize = 4;
+
+/// What a round is for. It is the same on every worker.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Task {
+    /// The rows are still arriving.
+    #[default]
+    Stage,
+    Sort,
+    Build,
+    /// The vertices between two `shares` of them all may [start](Search::start) a search.
+    Search {
+        shares: [f64; 2],
+        is_choosy: bool,
+    },
+    WriteHomes,
+    SendRows,
+}
+
+/// One worker's part in one epoch's load.
+pub struct Load {
+    limits: Limits,
+    task: Task,
+    /// How many more new accounts this owner gives a home at once.
+    allowance: usize,
+    staging: Staging,
+    search: Search,
+    /// That of all its vertices.
+    weight: u64,
+    /// How many buckets this round has looked at, or how many rows it has sent.
+    progress: usize,
+    has_ended: bool,
+}
+
+impl Task {
+    fn of(round: u32, limits: Limits) -> Self {
+        // In the first round of the search, one vertex starts for every few pieces.
+        let all_tried = 2 + f64::from(limits.piece).log(GROWTH) as u32;
+        let share_by = |round: u32| match round {
+            1 => 0.0,
+            _ => GROWTH.powi(round as i32 - all_tried as i32),
+        };
+        let (all, none) = ([0.0, 1.0], [0.0; 2]);
+        let search = |shares, is_choosy| Self::Search { shares, is_choosy };
+        match (round, round.saturating_sub(all_tried)) {
+            (0, _) => Self::Sort,
+            (1, _) => Self::Build,
+            (_, 0) => search([round - 1, round].map(share_by), true),
+            (_, 1) => search(all, true),
+            (_, LAST_START) => search(all, false),
+            (_, ..=LAST_OFFERS) => search(none, false),
+            (_, WRITING) => Self::WriteHomes,
+            _ => Self::SendRows,
+        }
+    }
+}
+
+impl Load {
+    /// For an owner with so many `accounts`. `key` is secret, and the same on all workers.
+    pub fn new(limits: Limits, key: u64, accounts: usize) -> Self {
+        // The first accounts of a graph are placed blindly, so they had better be few.
+        let least = limits.staged.min(accounts + limits.staged / NEW_ONE_IN);
+        Self {
+            limits,
+            task: Task::Stage,
+            allowance: least.max(accounts / NEW_ONE_IN),
+            staging: Staging::new(Keys(key)),
+            search: Search::default(),
+            weight: 0,
+            progress: 0,
+            has_ended: false,
+        }
+    }
+
+    /// Says which shards may be given accounts, in order, and how many vertices each has.
+    pub fn deal_to(
+        &mut self,
+        worker: Home,
+        workers: u32,
+        shards: impl Iterator<Item = (Home, u64)>,
+    ) {
+        self.search.dealer = Dealer::new(worker, workers, shards);
+    }
+
+    /// Counts a new account, and returns whether its row is to be [staged](Self::stage).
+    #[inline]
+    pub fn wants_new_account(&mut self) -> bool {
+        let wants = self.allowance == 0 || self.staging.has_begun();
+        self.allowance = self.allowance.saturating_sub(1);
+        wants && self.task == Task::Stage
+    }
+
+    /// Takes over a change to the link between `account`, which is this owner's and has no home, and `far`.
+    #[inline]
+    pub fn stage(
+        &mut self,
+        (account, far): (u64, u64),
+        delta: i64,
+        owner: &mut impl Owner,
+        out: &mut Vec<Message>,
+    ) {
+        if !owner.is_hub(far) {
+            out.push(Message::Mirror { to: far, from: account, delta: delta as i8 });
+        }
+        self.add((account, far), (delta, delta as i8), owner);
+    }
+
+    /// Whether this worker must take part in the next round. Before the first, that is whether it has staged anything.
+    pub fn needs_next_round(&self) -> bool {
+        self.staging.has_begun() && !self.has_ended
+    }
+
+    /// About how many accounts it has staged, and how many ends.
+    pub fn size(&self) -> (usize, usize) {
+        self.staging.size()
+    }
+
+    pub fn begin(&mut self, round: u32) {
+        (self.task, self.progress) = (Task::of(round, self.limits), 0);
+        self.search.begin_round(Task::of(round + 1, self.limits) == Task::WriteHomes);
+        let share = self.weight / PIECES_A_SHARD;
+        let least = (self.limits.piece / 64).max(4 * ACCOUNT);
+        self.search.piece = (share.min(self.limits.piece.into()) as u32).max(least);
+    }
+
+    pub fn handle(&mut self, messages: &[Message], owner: &mut impl Owner, out: &mut Vec<Message>) {
+        for messages in messages.chunks(GROUP) {
+            if self.task != Task::Stage {
+                self.search.handle(messages, owner, out);
+                continue;
+            }
+            owner.prefetch(&Vec::from_iter(messages.iter().map(Message::account)));
+            for &message in messages {
+                let Message::Mirror { to, from, delta } = message else {
+                    unreachable!("only mirrors travel with the rows")
+                };
+                if owner.home(to).is_none() {
+                    self.add((to, from), (0, delta), owner);
+                }
+            }
+        }
+    }
+
+    /// Does about `budget` messages' worth of the round's work, and returns whether that has finished it.
+    pub fn work(&mut self, budget: usize, owner: &mut impl Owner, out: &mut Vec<Message>) -> bool {
+        let mut done = 0;
+        while done < budget.max(1) {
+            let sent = out.len();
+            let Some(more) = self.work_a_little(owner, out) else { return true };
+            done += more.max(out.len() - sent);
+        }
+        false
+    }
+
+    #[inline]
+    fn add(
+        &mut self,
+        (account, far): (u64, u64),
+        (held, total): (i64, i8),
+        owner: &mut impl Owner,
+    ) {
+        if let Some(bucket) = self.staging.add(account, far, held, total) {
+            self.staging.sort(bucket, self.limits.hub, &mut self.search.dealer, owner);
+        }
+    }
+
+    /// Returns how many messages' worth it has done, or `None` if the round has no work left.
+    fn work_a_little(&mut self, owner: &mut impl Owner, out: &mut Vec<Message>) -> Option<usize> {
+        let Self { staging, search, .. } = self;
+        if !staging.has_begun() || self.task == Task::Stage {
+            return None;
+        } else if self.task == Task::SendRows {
+            (self.progress < self.limits.in_flight).then_some(())?;
+            let bucket = search.staged.buckets.pop();
+            let sent =
+                bucket.map(|it| send_rows(&it, owner)).or_else(|| staging.send_the_rest(owner));
+            (self.progress, self.has_ended) = (self.progress + sent.unwrap_or(0), sent.is_none());
+            return sent;
+        } else if self.progress == BUCKETS {
+            return Some(search.take_turns(out)).filter(|&it| it > 0);
+        }
+        let bucket = self.progress;
+        self.progress += 1;
+        let looks = match self.task {
+            Task::Sort => staging.sort(bucket, self.limits.hub, &mut search.dealer, owner),
+            Task::Build => {
+                let weight = search.staged.add_bucket(staging, owner);
+                search.find_leaves();
+                self.weight += weight;
+                weight as usize
+            }
+            Task::Search { shares, is_choosy } => {
+                let draw = mix(staging.keys.0 ^ self.weight ^ (bucket as u64) << 48) as u32;
+                search.start(bucket, shares, is_choosy, draw)
+            }
+            _ => LOOKS_A_MESSAGE * write_homes(&search.staged.buckets[bucket], owner),
+        };
+        Some(looks.div_ceil(LOOKS_A_MESSAGE))
+    }
+}
+
+/// Returns how many it has written.
+fn write_homes(bucket: &Bucket, owner: &mut impl Owner) -> usize {
+    let vertices = bucket.vertices.iter().filter(|it| it.stage != Stage::Empty);
+    let (accounts, homes): (Vec<_>, Vec<_>) = vertices
+        .map(|it| (it.account, it.home.filter(|_| it.stage == Stage::Placed)))
+        .inspect(|it| debug_assert!(it.1.is_some(), "the search reaches every vertex"))
+        .filter_map(|(account, home)| Some((account, home?)))
+        .unzip();
+    for (accounts, homes) in accounts.chunks(GROUP).zip(homes.chunks(GROUP)) {
+        owner.prefetch(accounts);
+        accounts.iter().zip(homes).for_each(|(&account, &home)| owner.set_home(account, home));
+    }
+    accounts.len()
+}
+
+/// Returns how many it has sent.
+fn send_rows(bucket: &Bucket, owner: &mut impl Owner) -> usize {
+    let mut sent = 0;
+    for vertex in &bucket.vertices {
+        let home = vertex.home.filter(|_| vertex.stage == Stage::Placed);
+        for end in bucket.ends(vertex).iter().filter(|it| it.held != 0) {
+            let far_home = home.filter(|_| matches!(end.role, Role::Parent | Role::Child));
+            owner.send([(vertex.account, home), (end.far, far_home)], end.held.into());
+            sent += 1;
+        }
+    }
+    sent
+}
