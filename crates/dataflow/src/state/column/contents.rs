@@ -9,9 +9,8 @@ use tidewater_progress::{Epoch, SegmentSet};
 
 use super::array::Array;
 use super::pages::{PAGE, pages_of, segment_of};
-use super::saving::Saving;
 use super::span::Span;
-use crate::state::cuts::{Cuts, Duties};
+use crate::state::cuts::{Cut, Cuts, Duties};
 
 pub(super) struct Contents<T: Pod> {
     pub array: Array<T>,
@@ -25,6 +24,17 @@ pub(super) struct Contents<T: Pod> {
     version: u64,
     /// What the engine has been told that the logs hold.
     undo_bytes: usize,
+}
+
+/// How far a save has come.
+pub(super) struct Saving<T: Pod> {
+    pub cut: Cut,
+    /// From the cut before.
+    pub changes: Arc<Span<T>>,
+    /// Every segment whose turn is before this one has been written.
+    pub next: usize,
+    /// The items of that turn's segment that no chunk has had room for, last first.
+    pub items: Vec<Vec<u8>>,
 }
 
 impl<T: Pod> Contents<T> {
@@ -65,7 +75,7 @@ impl<T: Pod> Contents<T> {
                 // A column that never began to track from the cut before has not been locked since.
                 let is_tracked = cut.increment.is_some_and(|it| Some(it.since) == ended.since);
                 let changes = if is_tracked { ended.clone() } else { Span::new(None, len).into() };
-                Saving::new(cut, changes)
+                Saving { cut, changes, next: 0, items: Vec::new() }
             });
             self.ended.push(ended);
         }
@@ -116,7 +126,7 @@ impl<T: Pod> Contents<T> {
     }
 
     pub fn bytes(&self) -> usize {
-        let saved = self.saving.iter().map(Saving::changes);
+        let saved = self.saving.iter().map(|saving| &saving.changes);
         let saved = saved.filter(|it| !self.ended.iter().any(|span| Arc::ptr_eq(span, it)));
         let earlier: usize = self.ended.iter().chain(saved).map(|span| span.bytes()).sum();
         size_of_val(&*self.array) + self.open.bytes() + earlier

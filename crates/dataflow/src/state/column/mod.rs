@@ -29,6 +29,7 @@ use tidewater_progress::{Epoch, SegmentSet};
 
 use self::contents::Contents;
 use self::item::Item;
+use self::saving::Saver;
 use super::chunk::{ChunkWriter, Section};
 use super::{Cuts, Entries, RestoreError, RollbackError, Saveable};
 
@@ -131,7 +132,8 @@ impl<T: Pod> Deref for Cells<'_, T> {
 
 impl<T: Pod + Send + Sync> Saveable for Column<T> {
     fn save_some(&self, epoch: Epoch, turn: usize, chunk: &mut ChunkWriter) -> Option<usize> {
-        saving::save_some(self, epoch, turn, chunk)
+        let saver = Saver { contents: &self.contents, cuts: &self.cuts, epoch };
+        saving::save_some(&self.name, saver, turn, chunk)
     }
 
     fn restore(&self, Section { segment, mut items }: Section) -> Result<(), RestoreError> {

@@ -3,48 +3,24 @@
 //! Elements are copied a few at a time. Any that the job had changed by then is in the open log, which is
 //! read afterwards. The lock is held for nothing else: choosing, comparing and packing are done without it.
 
-use std::sync::Arc;
-
 use bytemuck::Pod;
-use parking_lot::MutexGuard;
+use parking_lot::{Mutex, MutexGuard};
 use tidewater_progress::{Epoch, SegmentSet};
 
-use super::Column;
-use super::contents::Contents;
+use super::contents::{Contents, Saving};
 use super::item::{self, Item};
 use super::pages::{pages_of, position_of, segment_of};
 use super::span::{Old, Span};
-use crate::state::Cut;
+use crate::state::Cuts;
 use crate::state::chunk::ChunkWriter;
-
-pub(super) struct Saving<T: Pod> {
-    cut: Cut,
-    /// From the cut before.
-    changes: Arc<Span<T>>,
-    /// Every segment whose turn is before this one has been written.
-    next: usize,
-    /// The items of that turn's segment that no chunk has had room for, last first.
-    items: Vec<Vec<u8>>,
-}
-
-impl<T: Pod> Saving<T> {
-    pub fn new(cut: Cut, changes: Arc<Span<T>>) -> Self {
-        Self { cut, changes, next: 0, items: Vec::new() }
-    }
-
-    pub fn changes(&self) -> &Arc<Span<T>> {
-        &self.changes
-    }
-}
 
 /// See [`Saveable::save_some`](crate::state::Saveable::save_some).
 pub(super) fn save_some<T: Pod>(
-    column: &Column<T>,
-    epoch: Epoch,
+    name: &str,
+    saver: Saver<T>,
     turn: usize,
     chunk: &mut ChunkWriter,
 ) -> Option<usize> {
-    let saver = Saver { column, epoch };
     let taken = saver.briefly(|Contents { saving, open, .. }| {
         let saving = saving.as_mut()?;
         let items = std::mem::take(&mut saving.items);
@@ -65,7 +41,7 @@ pub(super) fn save_some<T: Pod>(
                 saving.items = saver.items(segment, len, changes)?;
             }
             while let Some(item) = saving.items.pop_if(|_| chunk.room() > 0) {
-                chunk.add(&column.name, segment, is_image, |bytes| bytes.extend(item));
+                chunk.add(name, segment, is_image, |bytes| bytes.extend(item));
             }
         }
         saving.next += usize::from(saving.items.is_empty());
@@ -79,15 +55,18 @@ pub(super) fn save_some<T: Pod>(
     Some(next)
 }
 
-struct Saver<'a, T: Pod> {
-    column: &'a Column<T>,
-    epoch: Epoch,
+/// Reads a column as it was at the end of `epoch`.
+pub(super) struct Saver<'a, T: Pod> {
+    pub contents: &'a Mutex<Contents<T>>,
+    pub cuts: &'a Cuts,
+    pub epoch: Epoch,
 }
 
 impl<T: Pod> Saver<'_, T> {
     /// Takes one step under the lock, unless the cut has been given up.
     fn briefly<R>(&self, step: impl FnOnce(&mut Contents<T>) -> R) -> Option<R> {
-        let mut contents = self.column.lock().0;
+        let mut contents = self.contents.lock();
+        contents.follow(self.cuts);
         let is_wanted = contents.duties.saves.is_some_and(|cut| cut.epoch == self.epoch);
         let result = is_wanted.then(|| step(&mut contents));
         // Saving comes straight back for the lock, so it is handed to a worker that is waiting.
