@@ -14,6 +14,8 @@
 //! | How a tier is mended | `repair` |
 //! | The two tiers together | `tiers`, `seams` |
 
+#[cfg(test)]
+pub mod audit;
 mod budget;
 mod least;
 mod level;
@@ -23,6 +25,8 @@ mod seams;
 mod tests;
 mod tiers;
 mod tree;
+#[cfg(test)]
+pub mod trial;
 mod witness;
 
 pub use budget::Cursor;

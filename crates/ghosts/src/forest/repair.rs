@@ -13,6 +13,13 @@ use crate::graph::Vertex;
 
 /// A vertex of this degree takes a rank this far above its parent's, so that other neighbours can replace that parent.
 const BUSY: u32 = 16;
+/// A vertex keeps its rank when it finds a lower parent, so ranks can grow for ever. Above this they are made anew.
+const DEEP: u32 = if cfg!(test) { 60 } else { 1 << 31 };
+
+fn rank_under(parent: &Vertex, child: &Vertex) -> u32 {
+    let step = if child.degree() >= BUSY { BUSY } else { 1 };
+    parent.rank.checked_add(step).expect("a graph has fewer than 2^31 ends")
+}
 
 /// What trees spread over.
 #[derive(Clone, Copy, PartialEq)]
@@ -220,8 +227,10 @@ impl<W: Witness> Mender<'_, '_, W> {
             (it.size, it.shared) = (it.size + 1, it.shared + u32::from(old.is_shared()));
             it.promised = it.promised.saturating_add(old.degree());
         }
-        let step = if old.degree() >= BUSY { BUSY } else { 1 };
-        let rank = level.graph.at(parent).rank.checked_add(step).expect("ranks fit in 32 bits");
+        let rank = rank_under(level.graph.at(parent), &old);
+        if rank > DEEP {
+            level.touch(tree, self.witness).flags |= Tree::DEEP;
+        }
         self.witness.slot(level.tier, slot, &old);
         let it = level.graph.at_mut(slot);
         (it.tree, it.parent, it.rank) = (tree, parent, rank);
@@ -354,6 +363,14 @@ impl<W: Witness> Mender<'_, '_, W> {
         let touching = &self.level.work.touching;
         touching.get(at + 12).inspect(|it| self.level.prefetch_tree(it.0));
         let tree = touching.get(at)?.0;
-        Some(self.level.settle(tree))
+        let (level, mut members) = (&mut *self.level, Vec::new());
+        if level.tree(tree).is(Tree::DEEP) && level.tree(tree).size > 0 {
+            level.walk(tree, &mut members);
+        }
+        for &slot in &members {
+            let it = level.graph.at(slot);
+            level.graph.at_mut(slot).rank = rank_under(level.graph.at(it.parent), it);
+        }
+        Some(members.len() + level.settle(tree))
     }
 }

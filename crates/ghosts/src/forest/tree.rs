@@ -81,6 +81,8 @@ impl Tree {
     pub(super) const STALE: u32 = 8;
     /// Its smallest ids may be kept.
     pub(super) const HAS_SMALLEST: u32 = 16;
+    /// Its ranks have grown so high that this repair gives it new ones.
+    pub(super) const DEEP: u32 = 32;
 
     #[inline]
     pub(super) fn is(&self, flag: u32) -> bool {

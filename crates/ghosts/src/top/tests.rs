@@ -1,1 +1,187 @@
+//! The top against a union-find over labels, with any budget and tiny bounds, through restores and rollbacks.
 
+use std::collections::BTreeMap;
+
+use fastrand::Rng;
+use rayon::prelude::*;
+use tidewater_dataflow::{Scope, TestCluster};
+
+use super::messages::{FromTop, Giant, ToTop, Verdict};
+use super::work::{SavedTop, Top};
+use crate::forest::audit::audit;
+use crate::forest::trial::{self, Links, any_budget, term, tiny_bounds, total};
+use crate::forest::{Bounds, Totals};
+use crate::look_up::Ring;
+
+/// What the shards have said and heard.
+#[derive(Clone, Default)]
+struct Model {
+    workers: u32,
+    labels: Vec<(u32, Totals)>,
+    links: Links,
+    digest: u64,
+    verdicts: BTreeMap<u32, Verdict>,
+    giants: BTreeMap<(u16, u32), Giant>,
+}
+
+impl Model {
+    fn change(&mut self, random: &mut Rng, is_first: bool) -> Vec<ToTop> {
+        let count = self.labels.len();
+        let edges = self.links.change(count, random).into_iter().flat_map(|(a, b, delta, _)| {
+            let (a, b) = (self.labels[a].0, self.labels[b].0);
+            vec![ToTop::Edge { a, b, delta: delta.signum() as i8 }; delta.unsigned_abs() as usize]
+        });
+        let mut messages = Vec::from_iter(edges);
+        for (label, totals) in &mut self.labels {
+            if is_first || random.u8(..20) == 0 {
+                let homes = 1 + (random.u32(..100) >> random.u8(..12));
+                *totals = Totals {
+                    sum: random.u64(..),
+                    least: random.u64(..),
+                    accounts: homes.into(),
+                    homes,
+                };
+                messages.push(ToTop::Totals { label: *label, totals: *totals });
+            }
+        }
+        random.shuffle(&mut messages);
+        messages.iter().map(|it| borsh::from_slice(&borsh::to_vec(it).unwrap()).unwrap()).collect()
+    }
+
+    fn begin(&mut self) {
+        self.giants.values_mut().for_each(|it| it.continues = Some(it.ring.id));
+    }
+
+    fn hear(&mut self, worker: u16, message: FromTop) {
+        match message {
+            FromTop::Verdict { label, verdict } => {
+                assert_eq!(label % self.workers, worker.into());
+                self.verdicts.insert(label, verdict);
+            }
+            FromTop::Giant(it) => _ = self.giants.insert((worker, it.alias), it),
+            FromTop::Forget { alias } => _ = self.giants.remove(&(worker, alias)).unwrap(),
+        }
+    }
+
+    fn giant_of(&self, label: u32) -> Giant {
+        let Verdict::Giant(alias) = self.verdicts[&label] else { panic!("{label} is in no giant") };
+        self.giants[&((label % self.workers) as u16, alias)]
+    }
+
+    fn check(&self, top: &Top, giant: u64) {
+        audit(top.forest());
+        let (mut digest, mut held, mut continued) = (0u64, BTreeMap::new(), Vec::new());
+        for group in self.links.groups(self.labels.len()) {
+            let totals = total(group.iter().map(|&it| self.labels[it].1));
+            let ring = Ring { id: totals.least, size: totals.accounts as u64 };
+            let (mut labels, mut found) =
+                (Vec::from_iter(group.iter().map(|&it| self.labels[it].0)), vec![]);
+            if group.len() == 1 && ring.size < giant {
+                continue;
+            }
+            digest = digest.wrapping_add(term(totals));
+            top.labels_with(labels[0], |it| found.push(it));
+            found.sort();
+            labels.sort();
+            assert_eq!(found, labels);
+            if ring.size < giant {
+                assert!(labels.iter().all(|it| self.verdicts[it] == Verdict::Ring(ring)));
+                continue;
+            }
+            let continues = self.giant_of(labels[0]).continues;
+            continued.extend(continues);
+            for label in labels {
+                let it = self.giant_of(label);
+                assert_eq!((it.ring, it.continues), (ring, continues));
+                held.insert(((label % self.workers) as u16, it.alias), it);
+            }
+        }
+        assert_eq!([self.digest, top.whole_digest()], [digest; 2]);
+        assert_eq!(held, self.giants, "a worker keeps only the aliases that it holds");
+        continued.sort();
+        assert!(continued.windows(2).all(|it| it[0] != it[1]), "two giants continue one");
+    }
+}
+
+#[test]
+fn verdicts_equal_a_union_find_with_any_budget() {
+    (0..300).into_par_iter().for_each(|seed| {
+        let random = &mut Rng::with_seed(seed);
+        let (bounds, workers) = (tiny_bounds(random), random.u32(1..9));
+        let labels =
+            (0..4 << random.u8(..8)).map(|it| (workers + 7 * it + random.u32(..7), Totals::NONE));
+        let model = Model { workers, labels: labels.collect(), ..Model::default() };
+        trial::run(seed, model, move |scope| {
+            let saved = SavedTop::new(scope, workers, bounds);
+            move |model: &mut Model, epoch, random: &mut Rng, breaks_off| {
+                model.begin();
+                saved.lock().open(random.usize(..3), epoch);
+                for left in (0..random.u8(1..4)).rev() {
+                    let budget = any_budget(random);
+                    saved.lock().handle(model.change(random, epoch == 0));
+                    while !saved.lock().work(left == 0, budget, &mut |to, it| model.hear(to, it)) {
+                        if breaks_off && random.u8(..50) == 0 {
+                            return;
+                        } else if left > 0 && random.u8(..50) == 0 {
+                            break;
+                        }
+                    }
+                }
+                model.digest = model.digest.wrapping_add(saved.lock().take_digest());
+                model.check(&saved.lock(), bounds.giant);
+            }
+        });
+    });
+}
+
+fn with_top(test: fn(&mut Top, &mut Model)) {
+    let dataflow = move |scope: &Scope| {
+        let saved = SavedTop::new(scope, 4, Bounds { small: 32, full: 1 << 19, giant: 256 });
+        scope.epochs().inspect(move |_, ()| {
+            test(&mut saved.lock(), &mut Model { workers: 4, ..Model::default() })
+        });
+    };
+    TestCluster::new(dataflow, 1, 1, 0).unwrap().finish_epoch();
+}
+
+/// Runs an epoch, and returns how many messages the top sent.
+fn epoch(top: &mut Top, model: &mut Model, messages: impl IntoIterator<Item = ToTop>) -> usize {
+    let mut sent = Vec::new();
+    model.begin();
+    top.handle(messages);
+    assert!(top.work(true, usize::MAX, &mut |to, it| sent.push((to, it))));
+    sent.iter().for_each(|&(to, it)| model.hear(to, it));
+    sent.len()
+}
+
+fn totals(label: u32, homes: u32) -> ToTop {
+    ToTop::Totals {
+        label,
+        totals: Totals { sum: 0, least: label.into(), accounts: homes.into(), homes },
+    }
+}
+
+#[test]
+fn a_giant_continues_in_its_larger_side_though_the_other_keeps_its_name() {
+    with_top(|top, model| {
+        let edge = |delta| ToTop::Edge { a: 10, b: 11, delta };
+        epoch(top, model, [totals(10, 300), totals(11, 900), edge(1)]);
+        epoch(top, model, [edge(-1)]);
+        assert_eq!([10, 11].map(|it| model.giant_of(it).continues), [None, Some(10)]);
+        epoch(top, model, [edge(1)]);
+        assert_eq!([10, 11].map(|it| model.giant_of(it).continues), [Some(11); 2]);
+    });
+}
+
+#[test]
+fn a_giant_that_grows_costs_a_message_for_each_worker_and_an_empty_epoch_none() {
+    with_top(|top, model| {
+        epoch(
+            top,
+            model,
+            (10..5000).flat_map(|b| [totals(b, 2), ToTop::Edge { a: 9, b, delta: 1 }]),
+        );
+        assert_eq!(epoch(top, model, [totals(77, 3)]), 4);
+        assert_eq!(epoch(top, model, []), 0);
+    });
+}
