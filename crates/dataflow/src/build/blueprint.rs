@@ -80,6 +80,8 @@ pub(crate) struct Exports {
     pub states: States,
     pub answers: BTreeMap<String, Answerer>,
     pub reservers: Vec<Reserver>,
+    /// See [`Scope::answer_only_once`](crate::Scope::answer_only_once).
+    pub conditions: Vec<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 /// What a worker is told about where it runs.

@@ -147,6 +147,11 @@ impl Scope {
         column
     }
 
+    /// Has a restore skip the state with that name, which an earlier build saved and this one does without.
+    pub fn discard(&self, name: &str) {
+        self.blueprint().exports.states.discarded.insert(name.into());
+    }
+
     /// Makes values for keyed state that are written once and seldom read. A node moves them to its disk.
     pub fn cold_storage(&self) -> crate::ColdStorage {
         self.blueprint().environment.cold_storage.clone()
@@ -177,6 +182,12 @@ impl Scope {
         answer: impl Fn(Epoch, Vec<K>) -> Option<Vec<A>> + Send + Sync + 'static,
     ) {
         self.answer(&[name, Self::BY_KEY].concat(), answer);
+    }
+
+    /// Has all questions wait until `is_ready`, which must be quick and then stay true. It is for a job that converts
+    /// an earlier build's state as its first epoch opens.
+    pub fn answer_only_once(&self, is_ready: impl Fn() -> bool + Send + Sync + 'static) {
+        self.blueprint().exports.conditions.push(Box::new(is_ready));
     }
 
     /// Says when this worker may forget what it keeps for [answers](Scope::answer) about past

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use borsh::BorshDeserialize;
@@ -35,6 +35,7 @@ pub struct Engine {
     core: Core,
     flusher: Mutex<Flusher>,
     batches_fed: AtomicUsize,
+    has_been_ready: AtomicBool,
     failure: Mutex<Option<Failure>>,
     catches_panics: bool,
 }
@@ -79,6 +80,7 @@ impl Engine {
             core: Core { progress: Mutex::new(progress), schedule, exchange, signals },
             flusher: Mutex::new(Flusher::new(&setup, pacing)),
             batches_fed: AtomicUsize::new(0),
+            has_been_ready: AtomicBool::new(false),
             failure: Mutex::new(None),
             catches_panics: false,
             setup,
@@ -475,6 +477,17 @@ impl Engine {
     /// Whether the job says what [memory](crate::Scope::reserve_memory) it will need.
     pub fn reserves_memory(&self) -> bool {
         self.slots.iter().any(|slot| !slot.exports.reservers.is_empty())
+    }
+
+    /// Whether the job is [ready](crate::Scope::answer_only_once) for questions, on all of this rank's workers.
+    pub fn is_ready_for_questions(&self) -> bool {
+        let is_ready = |Slot { exports, .. }: &Slot| {
+            exports.conditions.iter().all(|it| exports.states.enter().is_some_and(|_| it()))
+        };
+        if !self.has_been_ready.load(Ordering::Relaxed) && self.slots.iter().all(is_ready) {
+            self.has_been_ready.store(true, Ordering::Relaxed);
+        }
+        self.has_been_ready.load(Ordering::Relaxed)
     }
 
     /// Puts an encoded question to the answer called `name` on a local worker, as of a complete

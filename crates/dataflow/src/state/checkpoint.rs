@@ -4,7 +4,7 @@
 //! segment at a time across all the states. Each chunk of a large save therefore has only a few
 //! segments, and can be deleted once those have later images.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -18,6 +18,8 @@ use super::{Entries, RestoreError, RollbackError, Saveable, Saved};
 #[derive(Default)]
 pub(crate) struct States {
     by_name: BTreeMap<String, Arc<dyn Saveable>>,
+    /// Those that a restore skips.
+    pub discarded: BTreeSet<String>,
     /// Shared by whoever is using them.
     users: RwLock<()>,
     is_retired: AtomicBool,
@@ -38,7 +40,8 @@ impl States {
     /// Lets nobody else [enter](Self::enter). Returns the states, unless somebody has yet to leave.
     pub fn retire(&self) -> Option<States> {
         self.is_retired.store(true, Ordering::Release);
-        self.users.try_write().map(|_| States { by_name: self.by_name.clone(), ..Self::default() })
+        let (by_name, discarded) = (self.by_name.clone(), self.discarded.clone());
+        self.users.try_write().map(|_| States { by_name, discarded, ..Self::default() })
     }
 
     pub fn roll_back(&self, cut: Epoch) -> Result<(), RollbackError> {
@@ -74,10 +77,10 @@ impl States {
     }
 
     pub fn restore(&self, chunk: &[u8], segments: SegmentSet) -> Result<(), RestoreError> {
-        for_each_section(chunk, segments, |name, section| {
-            let state =
-                self.by_name.get(name).ok_or_else(|| RestoreError::UnknownState(name.into()));
-            state?.restore(section)
+        for_each_section(chunk, segments, |name, section| match self.by_name.get(name) {
+            Some(state) => state.restore(section),
+            None if self.discarded.contains(name) => Ok(()),
+            None => Err(RestoreError::UnknownState(name.into())),
         })
     }
 
