@@ -82,6 +82,29 @@ impl TestCluster {
         Ok(cluster)
     }
 
+    /// Before any input: starts again from a checkpoint that another build saved at the end of `epoch`, when the output
+    /// had that `digest`. Its `chunks` are in the order of their cuts, each with the segments that it is needed for.
+    pub fn restore(
+        &mut self,
+        secret: u64,
+        (epoch, digest): (Epoch, u64),
+        chunks: Vec<(WorkerId, Vec<u8>, crate::SegmentSet)>,
+    ) {
+        let chain = chunks.into_iter().map(|(worker, it, segments)| (worker, it.into(), segments));
+        self.checkpoints.begin_from(epoch.next(), chain.collect());
+        let before = |epoch| Completion { epoch, digest_change: 0, iterations: 0 };
+        self.completed = (0..epoch.0).map(Epoch).map(before).collect();
+        self.completed.push(Completion { digest_change: digest, ..before(epoch) });
+        (self.setup.secret, self.setup.first_epoch, self.open) =
+            (secret, epoch.next(), epoch.next());
+        self.begin_generation(Vec::new()).expect("the dataflow was built before");
+    }
+
+    /// Whether every node would [take questions](Scope::answer_only_once).
+    pub fn is_ready_for_questions(&self) -> bool {
+        self.engines.iter().all(Engine::is_ready_for_questions)
+    }
+
     /// Makes every wait panic after so many steps, where a loop that never ends would hang it. A
     /// step is one run of a worker or one move of a packet.
     pub fn give_up_after(&mut self, steps: u64) {

@@ -19,6 +19,8 @@ pub(super) struct Checkpoints {
     sealed: [Option<Images>; 2],
     /// The chunks that a restore needs, oldest cut first, each with the segments that it is needed for.
     chain: Vec<(WorkerId, Bytes, SegmentSet)>,
+    /// The epoch after a chain that came from elsewhere, which counts until a cut is saved.
+    first_epoch: Epoch,
     /// A cut that has been planned, and not saved.
     pending: Option<Images>,
     /// Whether the engines have ever been short of memory, which is their only reason to drop undo logs.
@@ -39,9 +41,15 @@ impl Checkpoints {
             random,
             sealed: [None, None],
             chain: Vec::new(),
+            first_epoch: Epoch(0),
             pending: None,
             may_lack_undo: false,
         }
+    }
+
+    /// Begins with the chunks of a checkpoint that ends before `first_epoch`.
+    pub fn begin_from(&mut self, first_epoch: Epoch, chain: Vec<(WorkerId, Bytes, SegmentSet)>) {
+        (self.first_epoch, self.chain) = (first_epoch, chain);
     }
 
     /// A random choice that leaves those of the schedule alone.
@@ -124,7 +132,7 @@ impl Checkpoints {
         let sealed = self.sealed[0].as_ref();
         sealed
             .map(|it| (it.cut.epoch.next(), it.roll_back(engines, self.may_lack_undo)))
-            .unwrap_or_default()
+            .unwrap_or((self.first_epoch, Vec::new()))
     }
 
     /// Ends the engines, and checks what they would have gone back to if the last cut had not been saved.

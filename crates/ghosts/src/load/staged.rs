@@ -107,7 +107,8 @@ impl Staged {
             let accounts = Vec::from_iter(lists.iter().map(|it| self.keys.account(it[0].key)));
             owner.prefetch(&accounts);
             for (&list, account) in lists.iter().zip(accounts) {
-                if owner.home(account).is_some() {
+                // Rows that cancel might leave it with a home and no vertex.
+                if owner.home(account).is_some() || list.iter().all(|it| it.total == 0) {
                     staging.set_aside(list);
                     continue;
                 }
