@@ -18,6 +18,7 @@ If the cluster does not form, every machine stops with an error. Linux only.
 
 import argparse
 import contextlib
+import functools
 import itertools
 import json
 import os
@@ -34,9 +35,16 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from machine_samples import sampling
+
 PORT = 7400
 # How many slow epochs each feeder explains.
 EXPLAINED = 7
+
+
+@functools.cache
+def trusting(authority: Path) -> ssl.SSLContext:
+    return ssl.create_default_context(cafile=authority)
 
 
 def get(options, path, parse=json.load, index=None):
@@ -46,7 +54,7 @@ def get(options, path, parse=json.load, index=None):
     if (options.cluster / "ca.pem").exists():
         token = (options.cluster / "read.token").read_text().strip()
         request = urllib.request.Request(f"https://{address}", headers={"Authorization": f"Bearer {token}"})
-        context = ssl.create_default_context(cafile=options.cluster / "ca.pem")
+        context = trusting(options.cluster / "ca.pem")
     try:
         with urllib.request.urlopen(request, context=context, timeout=5) as reply:
             return parse(reply)
@@ -54,9 +62,13 @@ def get(options, path, parse=json.load, index=None):
         return None
 
 
+def metrics(options: argparse.Namespace) -> str:
+    return get(options, "/metrics", lambda reply: reply.read().decode()) or ""
+
+
 def counters(options):
     """What the node has sent and written so far, and what has gone wrong."""
-    page = get(options, "/metrics", lambda reply: reply.read().decode()) or ""
+    page = metrics(options)
     names = "peer_sent|peer_disconnections|connected_peers|progress_packets|record_packets"
     names += "|ledger_term|generations|repaired_fragments|acknowledged_rows"
     return {name: float(value) for name, value in re.findall(rf"^tidewater_((?:{names})\S*) (\S+)$", page, re.M)}
@@ -104,13 +116,16 @@ def prepare(options: argparse.Namespace) -> None:
 def save_traces(options: argparse.Namespace, last: int) -> None:
     """Saves this node's traces of some epochs up to `last`. Every node chooses the same ones, by node 0's timings."""
     timings = get(options, "/v1/timings", index=0) or []
+    if timings and not any(it["epoch"] == last for it in timings):
+        # The run was ended early. Rounding lets nodes that ask at different moments agree.
+        last = min(last, max(it["epoch"] for it in timings) // 5 * 5)
     recent = range(last, max(last - 100, 2), -1)
     slowest = [it["epoch"] for it in sorted(timings, key=lambda it: -it["latency_ms"]) if it["epoch"] in recent]
     others = random.Random(0).sample(recent, len(recent))
     mixed = itertools.chain.from_iterable(itertools.zip_longest(slowest, others))
     epochs = [epoch for epoch in dict.fromkeys(mixed) if epoch is not None]
     room = options.trace_bytes
-    for epoch in epochs[:32]:
+    for epoch in epochs[: options.traces]:
         trace = get(options, f"/v1/epochs/{epoch}/trace", lambda reply: reply.read()) or b""
         room -= len(trace)
         folder, lot = (options.out, 0) if room >= 0 else (options.more_traces, 1)
@@ -139,6 +154,7 @@ def lose_largest_minority(options: argparse.Namespace, node: subprocess.Popen[by
     path = f"/v1/announcements?from={options.freeze_at}"
     get(options, path, lambda events: any(line.startswith(b"data:") for line in events))
     node.send_signal(signal.SIGSTOP)
+    (options.out / f"frozen-{options.index}.json").write_text(json.dumps({"at": time.time()}))
     time.sleep(options.epochs - options.freeze_at)
     return True
 
@@ -152,6 +168,8 @@ def serve(options, deadline):
         stack.callback(shutil.rmtree, options.data, ignore_errors=True)
         node = stack.enter_context(running_node(options))
         await_formation(options, node, "cluster")
+        samples = options.out / f"node-{options.index}.samples.gz"
+        stack.enter_context(sampling(samples, node.pid, lambda: metrics(options)))
 
         def reaches(epoch: int) -> bool:
             while node.poll() is None and time.monotonic() < deadline:
@@ -162,7 +180,9 @@ def serve(options, deadline):
 
         if reaches(0):
             figures["loaded"] = usage(node) | counters(options)
-        if options.freeze_at is not None and reaches(options.freeze_at - 3):
+            deadline = min(deadline, time.monotonic() + options.epochs + options.patience)
+        is_freezing = options.freeze_at is not None and reaches(options.freeze_at - 3)
+        if is_freezing:
             leader = (get(options, "/v1/status") or {}).get("leader", 0)
             if lose_largest_minority(options, node, leader):
                 return
@@ -171,10 +191,10 @@ def serve(options, deadline):
         figures |= {"end": usage(node) | counters(options), "status": status}
         figures["timings"] = get(options, "/v1/timings")
         (options.out / f"node-{options.index}.json").write_text(json.dumps(figures))
-        if options.freeze_at is None:
+        if not is_freezing:
             # By then every node has the last epoch, so packing traces delays none.
             time.sleep(1)
-            save_traces(options, options.epochs)
+            save_traces(options, options.trace_until or options.epochs)
         # The others need a majority until they have heard of the last epoch too.
         time.sleep(3)
 
@@ -214,9 +234,12 @@ def feed(options, deadline):
             share = f"{part}/{options.feeders * options.parts}"
             producers.append(subprocess.Popen([*words, "--part", share], stdout=record))
     has_explained = not options.explain_at
-    while time.monotonic() < deadline and any(producer.poll() is None for producer in producers):
-        has_explained = has_explained or explain(options, options.out / f"part-{first}.jsonl")
-        time.sleep(0.2)
+    with sampling(options.out / f"feeder-{options.index}.samples.gz"):
+        while time.monotonic() < deadline and any(producer.poll() is None for producer in producers):
+            has_explained = has_explained or explain(options, options.out / f"part-{first}.jsonl")
+            if (options.out / f"part-{first}.jsonl").read_text().count("\n") > 1:
+                deadline = min(deadline, time.monotonic() + options.epochs + options.patience)
+            time.sleep(0.2)
     for producer in producers:
         producer.kill()
     print((options.out / f"part-{first}.jsonl").read_text().splitlines()[-1:])
@@ -239,11 +262,14 @@ def main():
     parser.add_argument("--freeze-at", type=int, help="the epoch after which the largest minority is frozen for good")
     parser.add_argument("--explain-at", type=int, help="the epoch after which feeders report on the slowest so far")
     parser.add_argument("--timeout", type=float, default=540, help="seconds")
+    parser.add_argument("--patience", type=float, default=60, help="seconds beyond one an epoch, after the load")
+    parser.add_argument("--trace-until", type=int, help="the latest epoch to save a trace of [default: the last]")
     parser.add_argument("--forming-timeout", type=float, default=60, help="seconds that a node waits for its cluster")
     parser.add_argument("--data", required=True, type=Path, help="the node's folder, which is deleted")
     parser.add_argument("--out", required=True, type=Path)
     parser.add_argument("--trace-bytes", type=int, default=450_000, help="for traces of slow and random epochs in turn")
-    parser.add_argument("--more-traces", type=Path, help="a folder for the traces of further epochs, up to 32 in all")
+    parser.add_argument("--more-traces", type=Path, help="a folder for the traces of further epochs")
+    parser.add_argument("--traces", type=int, default=32, help="the most epochs to save traces of")
     parser.add_argument("--program", default="target/release/tidewater")
     parser.add_argument("--driver", help="another program to feed with")
     options = parser.parse_intermixed_args()
