@@ -9,7 +9,7 @@
 
 The first machines are the nodes, in the order of `--hosts`. The next `--feeders` generate the load, in `--parts`
 producers each. A node leaves its log, its timings and its use of memory and CPU in `--out`, and a producer its record.
-Gather those, and run `tidewater check part-*.jsonl` and `tidewater trace *.trace` on any machine. Those traces are
+Gather those in one folder on any machine, and give it to `where-the-time-goes.py`. The traces are
 large, so they cover few epochs. With `--explain-at`, the feeders also leave reports on many. That slows the next 20
 epochs or so, which the run must have, and which should not be counted.
 
@@ -40,6 +40,8 @@ from machine_samples import sampling
 PORT = 7400
 # How many slow epochs each feeder explains.
 EXPLAINED = 7
+# For about how many epochs a node keeps its traces.
+TRACED_EPOCHS = 300
 
 
 @functools.cache
@@ -116,14 +118,15 @@ def prepare(options: argparse.Namespace) -> None:
 def save_traces(options: argparse.Namespace, last: int) -> None:
     """Saves this node's traces of some epochs up to `last`. Every node chooses the same ones, by node 0's timings."""
     timings = get(options, "/v1/timings", index=0) or []
-    if timings and not any(it["epoch"] == last for it in timings):
-        # The run was ended early. Rounding lets nodes that ask at different moments agree.
-        last = min(last, max(it["epoch"] for it in timings) // 5 * 5)
-    recent = range(last, max(last - 100, 2), -1)
-    slowest = [it["epoch"] for it in sorted(timings, key=lambda it: -it["latency_ms"]) if it["epoch"] in recent]
+    # Rounding lets nodes agree that ask at different moments, in a run that is still far behind.
+    newest = max((it["epoch"] for it in timings), default=0)
+    last = last if newest >= last else newest // 5 * 5
+    recent = [it for it in timings if max(last - TRACED_EPOCHS, 2) < it["epoch"] <= last]
+    # The trace of a very late epoch would take the room of all the others.
+    recent = [it for it in recent if it["latency_ms"] < 1000] or recent
+    slowest = sorted(recent, key=lambda it: -it["latency_ms"])
     others = random.Random(0).sample(recent, len(recent))
-    mixed = itertools.chain.from_iterable(itertools.zip_longest(slowest, others))
-    epochs = [epoch for epoch in dict.fromkeys(mixed) if epoch is not None]
+    epochs = list(dict.fromkeys(it["epoch"] for pair in zip(others, slowest, strict=True) for it in pair))
     room = options.trace_bytes
     for epoch in epochs[: options.traces]:
         trace = get(options, f"/v1/epochs/{epoch}/trace", lambda reply: reply.read()) or b""
@@ -194,7 +197,7 @@ def serve(options, deadline):
         if not is_freezing:
             # By then every node has the last epoch, so packing traces delays none.
             time.sleep(1)
-            save_traces(options, options.trace_until or options.epochs)
+            save_traces(options, options.epochs)
         # The others need a majority until they have heard of the last epoch too.
         time.sleep(3)
 
@@ -263,7 +266,6 @@ def main():
     parser.add_argument("--explain-at", type=int, help="the epoch after which feeders report on the slowest so far")
     parser.add_argument("--timeout", type=float, default=540, help="seconds")
     parser.add_argument("--patience", type=float, default=60, help="seconds beyond one an epoch, after the load")
-    parser.add_argument("--trace-until", type=int, help="the latest epoch to save a trace of [default: the last]")
     parser.add_argument("--forming-timeout", type=float, default=60, help="seconds that a node waits for its cluster")
     parser.add_argument("--data", required=True, type=Path, help="the node's folder, which is deleted")
     parser.add_argument("--out", required=True, type=Path)

@@ -25,6 +25,7 @@ Sample = dict[str, float]
 PERIOD_SECONDS = 0.5
 TICK_SECONDS = 1 / os.sysconf("SC_CLK_TCK")
 KINDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
+BUSY = ("user", "nice", "system", "irq", "softirq")
 METRICS = (
     "peer_(?:sent|received)_bytes|peer_sent_messages|generations|(?:announced|closed|checkpointed)_epochs"
     "|acknowledged_rows|refusing_input|memory_used_bytes|ledger_term"

@@ -34,7 +34,10 @@ impl ControlTrace {
             }
         }
         let state = ledger.state();
-        let epochs = [("closed", state.open_epoch().0), ("announced", state.unannounced().0)];
+        // Clients hear of an announcement before its entry is applied.
+        let untold =
+            ledger.early_announcements().last().map_or(state.unannounced(), |it| it.epoch.next());
+        let epochs = [("closed", state.open_epoch().0), ("announced", untold.0)];
         for ((label, next), known) in epochs.into_iter().zip(&mut self.epochs) {
             let first = std::mem::replace(known, next).max(next.saturating_sub(MOST_MARKS_AT_ONCE));
             (first..next).for_each(|epoch| self.recorder.add(Event { epoch, ..mark(label) }));

@@ -4,11 +4,13 @@
 //! [`Trace`] of it. All nodes' traces are [`Merged`], and a [`Report`] follows the critical path through
 //! them. Nothing is ever decided by a trace. `docs/runbook.md` says how to read one.
 
+mod activity;
 mod causes;
 mod clocks;
 mod event;
 mod merged;
 mod path;
+mod phases;
 mod recorder;
 mod report;
 mod summary;

@@ -17,7 +17,7 @@ pub(crate) type Breakdown = [[u64; Spent::ALL.len()]; STAGES.len()];
 pub struct Report<'a> {
     merged: &'a Merged<'a>,
     path: Vec<Link<'a>>,
-    start: u64,
+    pub(crate) start: u64,
 }
 
 /// Microseconds, shown as milliseconds.
@@ -52,6 +52,11 @@ impl<'a> Report<'a> {
             }
         }
         breakdown
+    }
+
+    /// How many messages are on that path.
+    pub(crate) fn messages(&self) -> usize {
+        self.path.iter().filter(|it| it.event.kind == Kind::Sent).count()
     }
 
     /// Each link's microseconds, with its node. A message's flight is shared between its two ends.

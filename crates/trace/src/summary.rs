@@ -5,6 +5,7 @@ use std::fmt;
 
 use crate::event::{Event, Kind};
 use crate::merged::Merged;
+use crate::phases::Phases;
 use crate::report::{Breakdown, Report, STAGES, ms, write_breakdown};
 
 const NODES_SHOWN: usize = 12;
@@ -18,6 +19,8 @@ pub struct Summary {
     traces: usize,
     /// For how long each node has been on the critical paths.
     by_node: BTreeMap<u64, u64>,
+    messages: usize,
+    phases: Phases,
 }
 
 impl Summary {
@@ -27,6 +30,10 @@ impl Summary {
         report
             .time_by_node()
             .for_each(|(node, micros)| *self.by_node.entry(node).or_default() += micros);
+        self.messages += report.messages();
+        if report.length() > 0 {
+            self.phases.add(merged, report.start);
+        }
         self.traces += merged.events.len();
         let mut samples = BTreeMap::<_, Vec<_>>::new();
         for (node, event) in merged.all() {
@@ -98,17 +105,15 @@ impl fmt::Display for Summary {
         writeln!(f)?;
         let count = self.epochs.len().max(1) as u64;
         write_breakdown(f, "mean ms", sums.map(|stage| stage.map(|sum| sum / count)))?;
+        writeln!(f, "\nmessages on the path (mean): {}", self.messages as u64 / count)?;
         let mut nodes = Vec::from_iter(&self.by_node);
         nodes.sort_by_key(|it| std::cmp::Reverse(it.1));
         let nodes = nodes
             .iter()
             .take(NODES_SHOWN)
             .map(|&(node, sum)| format!("{node} ({})", ms(sum / count)));
-        writeln!(
-            f,
-            "\nnodes longest on the path (mean ms): {}\n",
-            Vec::from_iter(nodes).join(", ")
-        )?;
+        writeln!(f, "nodes longest on the path (mean ms): {}\n", Vec::from_iter(nodes).join(", "))?;
+        writeln!(f, "{}", self.phases)?;
         self.write_samples(f)
     }
 }
