@@ -19,7 +19,15 @@
 
 #![allow(dead_code)]
 
+mod agenda;
+
+mod apply;
+
+mod balance;
+
 mod change;
+
+mod dataflow;
 
 mod directory;
 
@@ -29,6 +37,10 @@ mod forest;
 
 mod graph;
 
+mod history;
+
+mod hubs;
+
 mod id_pair;
 
 mod ids;
@@ -37,17 +49,32 @@ mod limits;
 
 mod load;
 
+mod loading;
+
 mod look_up;
 
 mod map;
 
 mod message;
 
+mod open;
+
+mod phase;
+
+mod port;
+
+mod route;
+
+mod shard;
+
+mod solve;
+
 mod table;
 
 mod top;
 
 pub use change::{Change, LINKS, mix};
+pub use dataflow::{dataflow, dataflow_within};
 pub use ids::{BlockId, SegmentId};
 pub use limits::Limits;
 pub use look_up::{Feed, Ring};

@@ -1,0 +1,108 @@
+//! Chooses homes for new accounts, so that the workers stay about equally full. No answer depends on it.
+//!
+//! Shards tell the top's worker their sizes when those have changed much. It tells everyone which are *crowded*, when
+//! that changes. None of this is saved: after a restore every shard tells its size again.
+
+use crate::change::mix;
+use crate::ids::{Home, TOP};
+use crate::limits::Limits;
+
+/// With so many workers, the top's is home to no account.
+const FEWEST_TO_SPARE_THE_TOP: u32 = 8;
+
+/// A shard tells its size again when it has changed by one part in so many.
+const TOLD_TO_ONE_IN: u32 = 32;
+
+/// The workers that can be homes.
+pub fn shards(workers: u32) -> std::ops::Range<Home> {
+    TOP + Home::from(workers >= FEWEST_TO_SPARE_THE_TOP)..workers as Home
+}
+
+pub struct Balance {
+    me: Home,
+    workers: u32,
+    /// How many pairs this owner sends to one shard, before it turns to the next.
+    run: u32,
+    /// The shards that are not crowded, in order, and whether each worker is one of them.
+    roomy: Vec<Home>,
+    has_room: Vec<bool>,
+    /// Counts the pairs of new accounts, from a start that all owners share.
+    pairs: u64,
+    told: u32,
+    /// At the top: each worker's size, and the crowded ones that all have been told of.
+    sizes: Vec<u32>,
+    crowded: Vec<Home>,
+    slack: u64,
+}
+
+impl Balance {
+    pub fn new(me: Home, workers: u32, limits: &Limits) -> Self {
+        let (roomy, has_room, pairs, told, sizes, crowded) = Default::default();
+        let (run, slack) = (limits.born.div_ceil(workers), limits.born.into());
+        let mut balance =
+            Self { me, workers, run, roomy, has_room, pairs, told, sizes, crowded, slack };
+        balance.hear_of_crowded(&[]);
+        balance
+    }
+
+    pub fn begin_epoch(&mut self, epoch: u64) {
+        self.pairs = (mix(epoch) >> 40) * u64::from(self.run);
+    }
+
+    #[inline]
+    pub fn has_room(&self, home: Home) -> bool {
+        self.has_room[usize::from(home)]
+    }
+
+    /// The shards that are not crowded. There is always one.
+    pub fn roomy(&self) -> &[Home] {
+        &self.roomy
+    }
+
+    /// A home for a pair of new accounts. Owners meet such pairs at about the same rate, so those that come at about
+    /// the same time go to one shard, and a knot of them is seldom scattered.
+    pub fn for_a_pair(&mut self) -> Home {
+        self.pairs += 1;
+        self.roomy[(self.pairs / u64::from(self.run)) as usize % self.roomy.len()]
+    }
+
+    /// A home for an account that need not be near its neighbour. Its owner saves a hop.
+    pub fn anywhere(&self, account: u64) -> Home {
+        match self.has_room(self.me) {
+            true => self.me,
+            false => self.roomy[mix(account) as usize % self.roomy.len()],
+        }
+    }
+
+    /// Returns this shard's size, if the top should be told of it.
+    pub fn size_to_tell(&mut self, size: u32) -> Option<u32> {
+        let is_news = size.abs_diff(self.told) > self.told / TOLD_TO_ONE_IN;
+        is_news.then_some(size).inspect(|_| self.told = size)
+    }
+
+    pub fn hear_of_size(&mut self, shard: Home, size: u32) {
+        self.sizes.resize(self.workers as usize, 0);
+        self.sizes[usize::from(shard)] = size;
+    }
+
+    /// At the top: the crowded shards, if they are not those that it last gave. A shard is crowded from a quarter over
+    /// the mean, until it is an eighth over.
+    pub fn crowded_to_tell(&mut self) -> Option<Vec<Home>> {
+        let total: u64 = self.sizes.iter().copied().map(u64::from).sum();
+        let mean = total / shards(self.workers).len() as u64;
+        let is_crowded = |it: &Home| {
+            let over = if self.crowded.binary_search(it).is_ok() { mean / 8 } else { mean / 4 };
+            let size = self.sizes.get(usize::from(*it));
+            size.is_some_and(|&size| u64::from(size) > mean + over + self.slack)
+        };
+        let crowded = Vec::from_iter(shards(self.workers).filter(is_crowded));
+        (crowded != self.crowded).then_some(crowded).inspect(|it| self.crowded = it.clone())
+    }
+
+    /// They must be in order.
+    pub fn hear_of_crowded(&mut self, crowded: &[Home]) {
+        self.roomy = shards(self.workers).filter(|it| crowded.binary_search(it).is_err()).collect();
+        self.has_room = vec![false; self.workers as usize];
+        self.roomy.iter().for_each(|&it| self.has_room[usize::from(it)] = true);
+    }
+}

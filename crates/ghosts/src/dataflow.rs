@@ -1,0 +1,146 @@
+//! The loop that the phases run in. It decides when a worker may do what, and nothing else.
+//!
+//! ```text
+//!                   ┌─ phases ─ rounds ─ hops ─────────────────────────────────┐
+//!  epoch starts ────┼─▶ open ────▶ ┌───────┐                                   │
+//!                   │              │       │ ─▶ rows, and ghosts' labels ─┐    │
+//!  changes ─────────┼─▶ apply ───▶ │ rings │ ─▶ reports, and verdicts ────┤    ├─▶ digest
+//!  epoch closes ────┼─▶ solve ───▶ └───────┘ ─▶ loads' and stages' own ───┤    │
+//!                   │                  ▲                                  │    │
+//!                   │                  └──── exchange ◀──── feedback ◀────┘    │
+//!                   └──────────────────────────────────────────────────────────┘
+//! ```
+//!
+//! A time is `(epoch, phase, round, hop)`. Each phase waits for the one before. The epoch is complete when the frontier
+//! has passed it: the job has no other notion of being finished, and no limit on rounds or hops.
+
+use std::collections::BTreeMap;
+use std::mem::take;
+
+use tidewater_dataflow::{Epoch, Limit, Scope, Watch};
+
+use crate::agenda::{APPLY, Agenda, LOAD, OPEN, REPAIR_AFTER_LOAD, SOLVE};
+use crate::apply::Apply;
+use crate::balance::Balance;
+use crate::change::{Change, LINKS};
+use crate::forest::Bounds;
+use crate::history::SavedHistory;
+use crate::ids::{Home, TOP, worker};
+use crate::limits::Limits;
+use crate::load::Load;
+use crate::loading::Loading;
+use crate::open::Open;
+use crate::phase::{Context, Phase};
+use crate::port::{Port, Run, enter};
+use crate::shard::SavedShard;
+use crate::solve::Solve;
+use crate::top::{SavedTop, Top};
+
+/// Builds one worker's copy of the job.
+pub fn dataflow(scope: &Scope) {
+    dataflow_within(scope, Limits::default());
+}
+
+/// Like [`dataflow`], with other thresholds.
+pub fn dataflow_within(scope: &Scope, limits: Limits) {
+    let changes = scope.input::<Change>(LINKS);
+    let (id, router) = (scope.worker(), scope.router());
+    let (shard, history) = (SavedShard::new(scope, &limits), SavedHistory::new(scope, limits));
+    let bounds = Bounds { small: limits.small, full: limits.top_full, giant: limits.giant.into() };
+    let top = SavedTop::new(scope, router.workers(), bounds);
+
+    let phases = scope.new_loop("phases", Limit::Unlimited);
+    let rounds = phases.new_loop("rounds", Limit::Unlimited);
+    let hops = rounds.new_loop("hops", Limit::Unlimited);
+    let loops = [&phases, &rounds, &hops];
+    let changes = enter(&changes, loops, APPLY);
+    let calls =
+        enter(&scope.epoch_starts(), loops, OPEN).concat(&enter(&scope.epochs(), loops, SOLVE));
+
+    let mut operator = hops.operator("rings");
+    let mut calls = operator.input(&calls, Watch::Nothing);
+    let mut changes = operator.input(&changes, Watch::Nothing);
+    // All that is outstanding anywhere can lead to this input, so its frontier speaks for the whole job.
+    let mut rows = Port::new(&mut operator, &hops, Watch::Depth(2));
+    let mut loads = Port::new(&mut operator, &hops, Watch::Nothing);
+    let mut parcels = Port::new(&mut operator, &hops, Watch::Nothing);
+
+    let (mut open, mut apply, mut solve) = (Open::default(), Apply::default(), Solve::default());
+    let mut balance = Balance::new(id.0 as Home, router.workers(), &limits);
+    let (mut agenda, is_short_of_memory) = (Agenda::default(), scope.is_short_of_memory());
+    let secret = scope.hasher().stable_hash("load");
+    let mut has_booked_repair = false;
+    let mut input = BTreeMap::<Epoch, Vec<Change>>::new();
+    operator.build(move |step| {
+        calls.by_ref().for_each(|(capability, _)| _ = agenda.book(capability));
+        for (capability, batch) in &mut changes {
+            input.entry(agenda.book(capability).epoch).or_default().extend(batch);
+        }
+        let arrived =
+            rows.accept(&mut agenda) + loads.accept(&mut agenda) + parcels.accept(&mut agenda);
+        let Some((turn, capability)) = agenda.take_due(&rows.input.frontier()) else { return };
+
+        let cx = &mut Context {
+            id,
+            router,
+            limits,
+            epoch: turn.epoch,
+            is_short_of_memory: is_short_of_memory(),
+            balance: &mut balance,
+            shard: shard.lock(),
+            top: (id == worker(TOP)).then(|| top.lock()),
+            history: history.lock(),
+        };
+        let is_first = agenda.begin(turn) != Some(turn);
+        let mut run = Run { turn, capability, is_first, arrived, agenda: &mut agenda, step };
+        match turn.phase {
+            OPEN => {
+                if is_first {
+                    cx.history.begin_epoch(cx.epoch, &cx.shard);
+                    cx.balance.begin_epoch(cx.epoch.0);
+                    (apply, solve) = Default::default();
+                    let load = Load::new(limits, secret, cx.shard.directory.len());
+                    apply.loading = Some(Loading::new(load));
+                    solve.open(cx);
+                }
+                run.of(&mut open, &mut rows, cx);
+                apply.leaving.extend(open.take_leaving());
+                if cx.shard.needs_repair() {
+                    run.book(APPLY);
+                }
+            }
+            APPLY => {
+                apply.changes.extend(input.remove(&cx.epoch).unwrap_or_default());
+                run.of(&mut apply, &mut rows, cx);
+                let loading = apply.loading.as_mut().expect("the epoch has opened");
+                run.of(loading, &mut loads, cx);
+                rows.output.send(&run.capability, take(&mut loading.rows));
+                if loading.needs_next_round() {
+                    apply.defers_repairs = true;
+                    run.book(LOAD);
+                }
+            }
+            LOAD => {
+                let loading = apply.loading.as_mut().expect("the epoch has opened");
+                loading.has_all_rows = true;
+                run.in_rounds(loading, &mut loads, cx);
+                rows.output.send(&run.capability, take(&mut loading.rows));
+                apply.defers_repairs = true;
+                run.of(&mut apply, &mut rows, cx);
+                if !std::mem::replace(&mut has_booked_repair, true) {
+                    run.book(REPAIR_AFTER_LOAD);
+                }
+            }
+            REPAIR_AFTER_LOAD => {
+                (apply.loading, apply.defers_repairs, has_booked_repair) = (None, false, false);
+                run.of(&mut apply, &mut rows, cx);
+            }
+            _ => solve.is_final = true,
+        }
+        solve.report(take(&mut apply.reports));
+        run.of(&mut solve, &mut parcels, cx);
+        let digest = cx.shard.forest.take_digest();
+        let digest = digest.wrapping_add(cx.top.as_mut().map_or(0, Top::take_digest));
+        run.step.add_to_digest(&run.capability, digest);
+    });
+}

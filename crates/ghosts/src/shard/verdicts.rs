@@ -1,0 +1,108 @@
+//! What the top has said of each of a shard's labels: its ring, or the alias of its giant.
+
+use bytemuck::{Pod, Zeroable};
+use tidewater_dataflow::{Cells, Column, Locked, Scope, State};
+
+use super::witness::Witness;
+use crate::look_up::Ring;
+use crate::top::{FromTop, Giant, Verdict};
+
+/// A [`Verdict`], or zeros for none.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+struct Cell {
+    id: [u32; 2],
+    size: u32,
+}
+
+/// In place of a size: the id is an alias. Any ring of this size is a giant.
+const GIANT: u32 = u32::MAX;
+
+#[derive(Clone)]
+pub struct SavedVerdicts {
+    by_port: Column<Cell>,
+    giants: State<u32, Ring>,
+}
+
+pub struct Verdicts<'a> {
+    by_port: Cells<'a, Cell>,
+    giants: Locked<'a, u32, Ring>,
+}
+
+impl Cell {
+    fn of(verdict: Verdict) -> Self {
+        match verdict {
+            Verdict::Ring(Ring { id, size }) => {
+                Self { id: [id as u32, (id >> 32) as u32], size: size as u32 }
+            }
+            Verdict::Giant(alias) => Self { id: [alias, 0], size: GIANT },
+        }
+    }
+}
+
+impl SavedVerdicts {
+    pub fn new(scope: &Scope) -> Self {
+        Self { by_port: scope.column("verdicts"), giants: scope.local("giants") }
+    }
+
+    pub fn lock(&self) -> Verdicts<'_> {
+        Verdicts { by_port: self.by_port.lock(), giants: self.giants.lock() }
+    }
+}
+
+impl Verdicts<'_> {
+    #[inline]
+    pub fn of(&self, port: u32) -> Option<Verdict> {
+        let &Cell { id: [low, high], size } = self.by_port.get(port as usize)?;
+        let id = u64::from(high) << 32 | u64::from(low);
+        match size {
+            0 => None,
+            GIANT => Some(Verdict::Giant(low)),
+            _ => Some(Verdict::Ring(Ring { id, size: size.into() })),
+        }
+    }
+
+    #[inline]
+    pub fn giant(&self, alias: u32) -> Option<Ring> {
+        self.giants.get(&alias).copied()
+    }
+
+    /// No later port has ever had a verdict.
+    pub fn ports(&self) -> u32 {
+        self.by_port.len() as u32
+    }
+
+    pub fn hear(&mut self, news: &[FromTop], workers: u32, witness: &mut impl Witness) {
+        for group in news.chunks(super::GROUP) {
+            let cell = |it: &FromTop| match *it {
+                FromTop::Verdict { label, .. } => self.by_port.get((label / workers) as usize),
+                _ => None,
+            };
+            tidewater_dataflow::prefetch(group.iter().filter_map(cell));
+            group.iter().for_each(|&it| self.hear_one(it, workers, witness));
+        }
+    }
+
+    fn hear_one(&mut self, news: FromTop, workers: u32, witness: &mut impl Witness) {
+        match news {
+            FromTop::Verdict { label, verdict } => {
+                let (port, cell) = (label / workers, Cell::of(verdict));
+                if port >= self.ports() {
+                    self.by_port.push_zeros(port + 1 - self.ports());
+                }
+                if self.by_port[port as usize] != cell {
+                    witness.verdict(port, self.of(port));
+                    *self.by_port.at_mut(port) = cell;
+                }
+            }
+            FromTop::Giant(Giant { alias, ring, continues }) => {
+                witness.giant(alias, self.giant(alias), continues);
+                self.giants.insert(alias, ring);
+            }
+            FromTop::Forget { alias } => {
+                self.giant(alias).inspect(|&old| witness.forget(alias, old));
+                self.giants.remove(&alias);
+            }
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! The traffic between the shards and the top, and the top's work.
+//!
+//! Reports go up while changes are applied, and the top repairs when that pays. Once no report is on its way, it
+//! repairs for the last time, and sends each shard the rings of its labels. Later news of a label replaces earlier
+//! news, so all this travels in numbered *parcels*, which are opened in the order in which they were sent.
+
+use std::mem::take;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_dataflow::{Router, WorkerId, varint};
+
+use crate::apply::REPAIRED_A_MESSAGE;
+use crate::ids::{Home, TOP, worker};
+use crate::map::Map;
+use crate::phase::{Context, Phase, Routed};
+use crate::top::{FromTop, ToTop};
+
+/// The top sends a shard's verdicts when it has so many, or has no more.
+const VERDICTS: usize = 1024;
+
+/// The most reports in a parcel.
+const REPORTS: usize = 4096;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Parcel {
+    #[borsh(skip)]
+    to: Home,
+    from: Home,
+    /// How many the sender had sent this worker in the epoch.
+    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
+    number: u32,
+    contents: Contents,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+enum Contents {
+    Reports(Vec<ToTop>),
+    Verdicts(Vec<FromTop>),
+    /// See [`crate::balance`].
+    Size(u32),
+    Crowded(Vec<Home>),
+}
+
+impl Routed for Parcel {
+    fn worker(&self, _: &Router) -> WorkerId {
+        worker(self.to)
+    }
+}
+
+/// One worker's part in one epoch.
+#[derive(Default)]
+pub struct Solve {
+    /// Whether the top has been sent all of the epoch's reports.
+    pub is_final: bool,
+    /// By worker, how many parcels have been sent to it, and how many of its own have been opened.
+    sent: Map<u32, u32>,
+    opened: Map<u32, u32>,
+    early: Map<(u32, u32), Contents>,
+    /// What is to be sent, and by worker the verdicts that are not yet worth a parcel.
+    outbox: Vec<(Home, Contents)>,
+    verdicts: Vec<Vec<FromTop>>,
+}
+
+impl Solve {
+    /// Call it as the epoch opens.
+    pub fn open(&mut self, cx: &mut Context) {
+        let size = cx.balance.size_to_tell(cx.shard.size());
+        self.outbox.extend(size.map(|it| (TOP, Contents::Size(it))));
+        let Some(top) = &mut cx.top else { return };
+        top.open(cx.limits.sweep, cx.epoch.0);
+        if let Some(crowded) = cx.balance.crowded_to_tell() {
+            let workers = 0..cx.router.workers() as Home;
+            self.outbox.extend(workers.map(|to| (to, Contents::Crowded(crowded.clone()))));
+        }
+    }
+
+    pub fn report(&mut self, reports: Vec<ToTop>) {
+        self.outbox.extend(reports.chunks(REPORTS).map(|it| (TOP, Contents::Reports(it.to_vec()))));
+    }
+
+    fn unpack(from: Home, contents: Contents, cx: &mut Context) {
+        match contents {
+            Contents::Reports(reports) => cx.top.as_mut().expect("it is the top").handle(reports),
+            Contents::Verdicts(news) => cx.shard.hear_from_top(&news, cx.history.journal()),
+            Contents::Size(size) => cx.balance.hear_of_size(from, size),
+            Contents::Crowded(crowded) => cx.balance.hear_of_crowded(&crowded),
+        }
+    }
+
+    /// Returns whether the top has finished for now.
+    fn work_at_the_top(&mut self, cx: &mut Context) -> bool {
+        let Some(top) = &mut cx.top else { return true };
+        let Self { outbox, verdicts, .. } = self;
+        let budget = REPAIRED_A_MESSAGE * cx.limits.step;
+        let has_finished = top.work(self.is_final, budget, &mut |to, news| {
+            verdicts.resize_with(verdicts.len().max(usize::from(to) + 1), Vec::new);
+            let gathered = &mut verdicts[usize::from(to)];
+            gathered.push(news);
+            if gathered.len() == VERDICTS {
+                outbox.push((to, Contents::Verdicts(take(gathered))));
+            }
+        });
+        if has_finished {
+            let rest = (0..).zip(verdicts.drain(..)).filter(|it| !it.1.is_empty());
+            outbox.extend(rest.map(|(to, news)| (to, Contents::Verdicts(news))));
+        }
+        has_finished
+    }
+}
+
+impl Phase for Solve {
+    type Message = Parcel;
+
+    fn handle(&mut self, parcels: Vec<Parcel>, cx: &mut Context, _: &mut Vec<Parcel>) {
+        for Parcel { from, number, contents, .. } in parcels {
+            let opened = self.opened.entry(from.into()).or_default();
+            self.early.insert((from.into(), number), contents);
+            while let Some(contents) = self.early.remove(&(from.into(), *opened)) {
+                *opened += 1;
+                Self::unpack(from, contents, cx);
+            }
+        }
+    }
+
+    fn work_between_messages(&mut self, cx: &mut Context, out: &mut Vec<Parcel>) -> bool {
+        let has_finished = self.work_at_the_top(cx);
+        for (to, contents) in self.outbox.drain(..) {
+            let sent = self.sent.entry(to.into()).or_default();
+            out.push(Parcel { to, from: cx.shard.me(), number: *sent, contents });
+            *sent += 1;
+        }
+        !has_finished
+    }
+}

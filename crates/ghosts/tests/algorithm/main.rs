@@ -1,0 +1,5 @@
+//! The algorithm against the oracle, under shuffled schedules, with no ledger or network around it.
+
+mod any_graph;
+mod every_shape;
+mod trial;
