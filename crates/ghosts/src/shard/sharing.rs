@@ -165,7 +165,6 @@ impl Sharing {
         ghosts.of(slot).iter().for_each(|&it| self.edges.count(port, it, -1, self.workers));
         ghosts.clear(slot);
         forest.update(slot, witness, |it| {
-            it.set_ghosts(0);
             it.set(Vertex::SPARE, false);
             it.set_home(home);
         });

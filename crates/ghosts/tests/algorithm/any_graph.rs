@@ -19,6 +19,7 @@ type Link = (u64, u64);
 struct Gamble {
     trial: Trial,
     random: Rng,
+    may_fail: bool,
 }
 
 impl Gamble {
@@ -26,15 +27,16 @@ impl Gamble {
         println!("seed {seed}");
         let mut random = Rng::with_seed(seed);
         let trial = Trial::within(limits(&mut random), random.u32(1..=4), random.u32(1..=9), seed);
-        Self { trial, random }
+        Self { trial, random, may_fail: true }
     }
 
     fn epoch(&mut self, changes: impl IntoIterator<Item = (Link, i8)>) {
         let change = |((from, to), delta)| Change { from, to, delta };
         let mut changes: Vec<_> = changes.into_iter().map(change).collect();
         self.random.shuffle(&mut changes);
-        let endings = [Ending::Overlap, Ending::Finish].repeat(2);
-        let endings = [&endings[..], &[Ending::Restart, Ending::Failures]].concat();
+        let mut endings = [Ending::Overlap, Ending::Finish].repeat(2);
+        endings
+            .extend([Ending::Restart].into_iter().chain(self.may_fail.then_some(Ending::Failures)));
         self.trial.epoch(&changes, self.random.choice(endings).unwrap());
     }
 
@@ -139,6 +141,8 @@ fn no_answer_about_any_epoch_depends_on_when_memory_was_short() {
         let mut random = gamble.random.fork();
         gamble.trial.watched = (0..ACCOUNTS).collect();
         let hubs = random.choice([2, ACCOUNTS]).unwrap();
+        // A node that is short of memory gives up its undo logs.
+        gamble.may_fail = false;
         for reach in (4..=ACCOUNTS).step_by(4) {
             gamble.trial.run.set_short_of_memory(random.bool());
             let (mut links, one_in) = (gamble.trial.links(), random.u8(1..8));
@@ -184,6 +188,24 @@ fn clumps_with_few_links_between_them_match_the_oracle() {
             gamble.epoch(links.into_iter().map(|link| (link, -1)).chain(new));
         }
         gamble.trial.epoch(&[], Ending::Finish);
+    }
+}
+
+#[test]
+fn hundreds_of_workers_get_the_same_rings() {
+    for (seed, (ranks, workers)) in (0..).zip([(1, 1), (16, 64), (128, 512)]) {
+        let mut random = Rng::with_seed(seed);
+        let limits = Limits { hub: 8, sweep: 2, born: 1, giant: 16, ..Limits::default() };
+        let mut trial = Trial::within(limits, ranks, workers, seed);
+        for ending in [Ending::Finish, Ending::Overlap, Ending::Restart, Ending::Finish] {
+            let mut gone = trial.links();
+            gone.retain(|_| random.u8(..3) == 0);
+            let new =
+                (0..1500).map(|_| ((random.u64(..4000), random.u64(..4000) >> random.u32(..9)), 1));
+            let changes = gone.into_iter().map(|link| (link, -1)).chain(new);
+            let change = |((from, to), delta)| Change { from, to, delta };
+            trial.epoch(&Vec::from_iter(changes.map(change)), ending);
+        }
     }
 }
 
