@@ -58,8 +58,4 @@ impl BlockId {
 #[derive(
     Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize,
 )]
-pub struct SegmentId {
-    pub(crate) block: BlockId,
-    #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
-    pub(crate) label: u32,
-}
+pub struct SegmentId(pub(crate) u32);

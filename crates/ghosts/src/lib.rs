@@ -68,6 +68,7 @@ mod route;
 mod shard;
 
 mod solve;
+mod parts;
 
 mod table;
 
@@ -75,7 +76,16 @@ mod top;
 
 pub use change::{Change, LINKS, mix};
 pub use dataflow::{dataflow, dataflow_within};
+pub use history::answers::EndFilter;
+pub use history::census::{Census, census};
+pub use history::hubs::most_ends;
+pub use history::members::members;
+pub use history::paths::{Search, shortest_path};
+pub use history::questions::{largest_rings, links_among, links_from, links_in, ring_of, rings_of};
+pub use history::smallest::{keep_smallest, smallest};
+pub use history::whole::{all_links, all_rings, feed};
 pub use ids::{BlockId, SegmentId};
 pub use limits::Limits;
 pub use look_up::{Feed, Ring};
 pub use message::Routed;
+pub use parts::Settled;

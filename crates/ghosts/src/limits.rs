@@ -29,6 +29,8 @@ pub struct Limits {
     /// The feed of an epoch lists at most one in this many of a worker's accounts. Any others that
     /// change ring are found when it is read.
     pub listed_one_in: u64,
+    /// How many slots a read of them all takes at a time.
+    pub page: u32,
     /// Roughly how many messages a worker handles before it gives its thread back.
     pub step: usize,
 }
@@ -48,6 +50,7 @@ impl Default for Limits {
             staged: 1 << 16,
             in_flight: 1 << 18,
             listed_one_in: 64,
+            page: 1 << 16,
             step: 1 << 13,
         }
     }
@@ -71,6 +74,7 @@ impl Limits {
             in_flight: one_of(&[3, 100, 10_000]) as usize,
             listed_one_in: one_of(&[1, 8, 10_000]).into(),
             step: one_of(&[1, 7, 1000]) as usize,
+            page: one_of(&[7, 50, 10_000]),
         }
     }
 }

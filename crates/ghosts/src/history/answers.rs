@@ -1,0 +1,145 @@
+//! What each worker can be asked about some accounts, and about the largest rings, as of a complete epoch. An answer is
+//! `None` if the epoch is no longer retained.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_dataflow::{Reads, Scope};
+
+use super::keys::Keys;
+use super::past::{Past, Sources};
+use super::past_links::End;
+use super::smallest::{Smallest, keep_smallest};
+use crate::ids::{Home, Slot};
+use crate::look_up::Ring;
+
+pub(super) const HOMES: &str = "homes";
+pub(super) const RINGS_OF: &str = "rings of";
+pub(super) const LINKS_OF: &str = "links of";
+pub(super) const SOME_LINKS_OF: &str = "some links of";
+pub(super) const LINKS_AMONG: &str = "links among";
+pub(super) const LARGEST: &str = "largest rings";
+
+/// The complement of a size or a degree, and an id. So ascending order has the largest first.
+pub(super) type Rank = (u64, u64);
+
+/// Which link ends a read is about.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum EndFilter {
+    /// Those whose sum is above zero.
+    Live,
+    /// The live ones that lead to a larger account, which is one for each link.
+    Upward,
+    /// The live ones, and those with this sum.
+    AndWithSum(i64),
+}
+
+impl EndFilter {
+    pub(super) fn takes(self, &(from, to, sum): &End) -> bool {
+        self.may_take(sum) && (from < to || !matches!(self, Self::Upward))
+    }
+
+    /// Whether it takes some ends with that sum.
+    pub(super) fn may_take(self, sum: i64) -> bool {
+        sum > 0 || matches!(self, Self::AndWithSum(other) if sum == other)
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct LinksWanted {
+    pub accounts: Vec<u64>,
+    /// Otherwise the links of split accounts are left out, and the answer says which those are.
+    pub wants_split: bool,
+    pub filter: EndFilter,
+    /// The first `count` links above `after` are wanted.
+    pub after: Option<(u64, u64)>,
+    pub count: u32,
+}
+
+/// The last end that a worker has given: the place of its slot among the accounts', and its far slot.
+pub(super) type Cursor = (u32, Slot);
+
+/// So many live links of some split accounts, in the order of their slots.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub(super) struct SomeLinksWanted {
+    pub split: Vec<u64>,
+    pub after: Cursor,
+    pub count: u32,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(super) struct RingsWanted {
+    pub sizes: (u64, u64),
+    /// The first `count` rings that come `after` are wanted.
+    pub after: Option<Rank>,
+    pub count: u32,
+}
+
+pub(super) fn register(sources: &Sources, scope: &Scope) {
+    let [owner, home] = [(); 2].map(|()| sources.clone());
+    scope.answer_by_key(HOMES, move |epoch, it| owner.as_of(epoch, Reads::LookUps).homes(&it));
+    scope.answer_by_key(RINGS_OF, move |epoch, it| {
+        rings_of(&mut home.as_of(epoch, Reads::LookUps), it)
+    });
+    sources.answer(scope, LINKS_OF, links_of);
+    sources.answer(scope, SOME_LINKS_OF, some_links_of);
+    sources.answer(scope, LINKS_AMONG, links_among);
+    sources.answer(scope, LARGEST, largest);
+}
+
+/// On their home, or else on any worker if they had none.
+fn rings_of(past: &mut Past, wanted: Vec<(Home, u64)>) -> Option<Vec<Ring>> {
+    let accounts = Vec::from_iter(wanted.into_iter().map(|it| it.1));
+    let found = past.find(&accounts)?;
+    let rings = past.rings(found.iter().map(|it| it.map_or(0, |it| it.1.tree)))?;
+    let ring = |(id, ring): (u64, Option<Ring>)| ring.unwrap_or(Ring { id, size: 1 });
+    Some(accounts.into_iter().zip(rings).map(ring).collect())
+}
+
+fn links_of(past: &mut Past, wanted: LinksWanted) -> Option<(Vec<End>, Vec<u64>)> {
+    let LinksWanted { accounts, wants_split, filter, after, count } = wanted;
+    let (slots, mut members) = past.slots_of(&accounts)?;
+    let (mut split, mut slots) = (Vec::new(), slots);
+    if !wants_split {
+        split.extend(members.iter().filter(|it| it.is_split()).map(|it| it.id));
+        slots = Keys::some(slots.iter().zip(&members).filter(|it| !it.1.is_split()).map(|it| it.0));
+        members.retain(|it| !it.is_split());
+    }
+    let mut ends = past.slot_ends(&slots)?;
+    ends.retain(|it| filter.may_take(it.2));
+    let mut ends = past.with_accounts(&members, ends)?;
+    ends.retain(|end| filter.takes(end) && Some((end.0, end.1)) > after);
+    keep_smallest(&mut ends, count as usize);
+    Some((ends, split))
+}
+
+fn links_among(past: &mut Past, accounts: Vec<u64>) -> Option<Vec<End>> {
+    let (slots, members) = past.slots_of(&accounts)?;
+    let ends = past.slot_ends(&slots)?.into_iter();
+    let ends = ends.filter_map(|(near, far, sum)| {
+        Some((members[near as usize].id, members[slots.find(far)?].id, sum))
+    });
+    Some(ends.filter(|end| EndFilter::Upward.takes(end)).collect())
+}
+
+/// Also says where to go on from, unless it has given them all.
+fn some_links_of(past: &mut Past, wanted: SomeLinksWanted) -> Option<(Vec<End>, Option<Cursor>)> {
+    let (slots, members) = past.slots_of(&wanted.split)?;
+    let mut ends = past.slot_ends(&slots)?;
+    ends.retain(|end| end.2 > 0 && (end.0, end.1) > wanted.after);
+    let has_more = ends.len() > wanted.count as usize;
+    keep_smallest(&mut ends, wanted.count as usize);
+    let next = ends.last().filter(|_| has_more).map(|it| (it.0, it.1));
+    Some((past.with_accounts(&members, ends)?, next))
+}
+
+/// A ring is reported by each worker that has one of its trees.
+pub(super) fn largest(past: &mut Past, wanted: RingsWanted) -> Option<(Vec<Rank>, ())> {
+    let RingsWanted { sizes: (least, most), after, count } = wanted;
+    let mut found = Smallest::new(count);
+    for trees in past.pages_of_trees()? {
+        let rings = past.rings(trees)?.into_iter().flatten();
+        let ranks =
+            rings.filter(|it| (least..=most).contains(&it.size)).map(|it| (!it.size, it.id));
+        found.extend(ranks.filter(|&rank| Some(rank) > after));
+    }
+    Some((found.sorted(), ()))
+}

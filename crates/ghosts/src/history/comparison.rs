@@ -1,0 +1,254 @@
+//! Compares a shard with what its journal says it was, to find the accounts that may have another ring.
+//!
+//! It is right from when the epoch's verdicts are in until the next epoch begins. Each such account is of one kind:
+//!
+//! - A *newcomer* is not in the tree that it was in, or has come from another worker.
+//! - A *stayer* has kept its tree. If that had one alias before and after, the giant has changed and nothing else.
+
+use fixedbitset::FixedBitSet;
+
+use super::facts::{Kind, Member, Next, Node};
+use super::journal::Journal;
+use crate::forest::Tier;
+use crate::ids::Slot;
+use crate::look_up::Ring;
+use crate::map::Map;
+use crate::shard::Shard;
+use crate::top::Verdict;
+
+/// So many slots ahead are fetched.
+const AHEAD: usize = 16;
+
+/// A ring as the epoch has left it.
+#[derive(Clone, Copy)]
+pub struct Outcome {
+    pub ring: Ring,
+    pub alias: Option<u32>,
+    /// If it is a giant, the old giant whose accounts it takes over.
+    continues: Option<u64>,
+}
+
+pub struct Newcomer {
+    /// 0 if it has moved here and lost its links on the way.
+    pub slot: Slot,
+    pub account: u64,
+    pub tree: u32,
+    /// Without one, it was alone.
+    pub old: Option<Ring>,
+    pub new: Outcome,
+}
+
+/// The stayers of a tree or of an alias, if it has any.
+#[derive(Clone, Copy)]
+pub struct Stayers {
+    pub of: u32,
+    pub old: Ring,
+    pub new: Outcome,
+}
+
+pub struct Comparison<'a, 's> {
+    pub shard: &'a Shard<'s>,
+    pub(super) journal: &'a Journal,
+    /// The slots and the nodes that have changed, in ascending order, with what they held. Slots also have what they
+    /// hold now.
+    pub(super) slots: Vec<(Slot, Member, Member)>,
+    pub(super) nodes: Vec<(Node, Next)>,
+    old_nodes: Map<u32, Next>,
+    continues: Map<u32, Option<u64>>,
+}
+
+impl<'a, 's> Comparison<'a, 's> {
+    pub fn new(journal: &'a Journal, shard: &'a Shard<'s>) -> Self {
+        let mut slots = Vec::with_capacity(journal.slots.len());
+        for (at, &(slot, old)) in journal.slots.iter().enumerate() {
+            journal.slots.get(at + AHEAD).inspect(|it| shard.forest.graph().prefetch_vertex(it.0));
+            let new = Member::now(shard, slot);
+            slots.extend((old != new).then_some((slot, old, new)));
+        }
+        slots.sort_unstable_by_key(|it| it.0);
+        let mut nodes = Vec::with_capacity(journal.nodes.len());
+        for (at, &(node, old)) in journal.nodes.iter().enumerate() {
+            if let Some(it) = journal.nodes.get(at + AHEAD).filter(|it| it.0.kind() == Kind::Tree) {
+                shard.forest.prefetch_tree(Tier::Lower, it.0.index());
+            }
+            nodes.extend((old != Next::now(shard, node)).then_some((node, old)));
+        }
+        nodes.sort_unstable_by_key(|it| it.0);
+        let old_nodes = nodes.iter().map(|it| (it.0.0, it.1)).collect();
+        let continues = journal.giants.iter().copied().collect();
+        Self { shard, journal, slots, nodes, old_nodes, continues }
+    }
+
+    /// Whether the feed takes `old`'s accounts to `new` without naming them. A small ring that has the name of an old
+    /// giant does not continue it, since another ring may.
+    pub fn stays(&self, old: Option<Ring>, new: &Outcome) -> bool {
+        old.is_some_and(|old| match new.alias {
+            Some(_) => new.continues == Some(old.id),
+            None => old.size < self.journal.giant.into() && old.id == new.ring.id,
+        })
+    }
+
+    /// `(old, new)` for each giant here that continues one of another name.
+    pub(super) fn renames(&self) -> impl Iterator<Item = (u64, u64)> {
+        let rename = |(&alias, &old): (_, &Option<u64>)| Some((old?, self.shard.giant(alias)?.id));
+        self.continues.iter().filter_map(rename).filter(|it| it.0 != it.1)
+    }
+
+    /// Tells of each newcomer, and returns their slots.
+    pub fn newcomers(&self, mut each: impl FnMut(Newcomer)) -> FixedBitSet {
+        // The hash has a random seed.
+        let mut arrivals = foldhash::HashMap::from_iter(self.journal.arrivals.iter().copied());
+        let mut slots = FixedBitSet::new();
+        let mut compare = |&(slot, old, new): &(Slot, Member, Member)| {
+            let was_here = old.is_at_home() && old.id == new.id;
+            if new.is_at_home() && !(was_here && old.tree == new.tree) {
+                let old = match old.tree {
+                    1.. if was_here => self.old(Node::new(Kind::Tree, old.tree)).map(|it| it.0),
+                    _ => arrivals.remove(&new.id),
+                };
+                slots.grow(self.shard.forest.graph().len() as usize);
+                slots.insert(slot as usize);
+                let outcome = self.of_account(new.id, new.tree);
+                each(Newcomer { slot, account: new.id, tree: new.tree, old, new: outcome });
+            }
+        };
+        if self.journal.has_a_past {
+            self.slots.iter().for_each(compare);
+        } else {
+            for slot in 1..self.shard.forest.graph().len() as Slot {
+                compare(&(slot, Member::default(), Member::now(self.shard, slot)));
+            }
+        }
+        let mut without_slots = Vec::from_iter(arrivals);
+        without_slots.sort_unstable_by_key(|it| it.0);
+        for (account, old) in without_slots {
+            let new = self.of_account(account, 0);
+            each(Newcomer { slot: 0, account, tree: 0, old: Some(old), new });
+        }
+        slots
+    }
+
+    /// The lower trees whose stayers have another ring or another alias, in ascending order.
+    pub fn trees(&self) -> Vec<Stayers> {
+        let (forest, mut trees, mut walked) = (&self.shard.forest, Vec::new(), Vec::new());
+        for &(node, _) in self.nodes.iter().filter(|it| it.1 != Next::Nothing) {
+            let (tier, tree) = match node.kind() {
+                Kind::Tree => (Tier::Lower, node.index()),
+                Kind::UpperSlot => (Tier::Lower, forest.tree_of_upper(node.index())),
+                Kind::UpperTree => (Tier::Upper, node.index()),
+                Kind::Port => self.shard.tree_of_port(node.index()).unwrap_or((Tier::Lower, 0)),
+                Kind::Alias => continue,
+            };
+            let Some(stayers) = self.stayers(tier, tree) else { continue };
+            if tier == Tier::Lower {
+                trees.push(stayers);
+            } else {
+                forest.walk(tier, tree, &mut walked);
+                let lower = walked.iter().map(|&it| forest.tree_of_upper(it));
+                trees.extend(lower.filter_map(|it| self.stayers(Tier::Lower, it)));
+            }
+        }
+        trees.sort_unstable_by_key(|it| it.of);
+        trees.dedup_by_key(|it| it.of);
+        trees
+    }
+
+    /// The aliases that stand for another ring than they did, or for one that does not continue it.
+    pub fn giants(&self) -> Vec<Stayers> {
+        let stayers = |&(alias, _): &(u32, _)| {
+            let node = Node::new(Kind::Alias, alias);
+            let (old, new) = (self.old(node)?.0, self.outcome(node)?);
+            (old != new.ring || !self.stays(Some(old), &new)).then_some(Stayers {
+                of: alias,
+                old,
+                new,
+            })
+        };
+        let mut giants = Vec::from_iter(self.journal.giants.iter().filter_map(stayers));
+        giants.sort_unstable_by_key(|it| it.of);
+        giants.dedup_by_key(|it| it.of);
+        giants
+    }
+
+    /// For each of these `giants`, the trees of either tier whose own totals count in it. It reads every port.
+    pub fn trees_in(&self, giants: &[Stayers]) -> Vec<Vec<(Tier, u32)>> {
+        let mut trees = vec![Vec::new(); giants.len()];
+        for port in 0..if giants.is_empty() { 0 } else { self.shard.ports() } {
+            if let Some(Verdict::Giant(alias)) = self.shard.verdict(port)
+                && let Ok(place) = giants.binary_search_by_key(&alias, |it| it.of)
+                && let Some((tier, tree)) = self.shard.tree_of_port(port)
+                && self.shard.forest.tree(tier, tree).upper == 0
+            {
+                trees[place].push((tier, tree));
+            }
+        }
+        trees
+    }
+
+    /// Whether a lower tree was part of the giant with that alias.
+    pub(super) fn had_alias(&self, tree: u32, alias: u32) -> bool {
+        self.old(Node::new(Kind::Tree, tree)).is_some_and(|it| it.1 == Some(alias))
+    }
+
+    fn stayers(&self, tier: Tier, tree: u32) -> Option<Stayers> {
+        let node = (tree != 0).then(|| Node::tree(tier, tree))?;
+        let (new, (old, old_alias)) = (self.outcome(node)?, self.old(node)?);
+        let is_same = old_alias == new.alias && (old_alias.is_some() || old == new.ring);
+        (!is_same).then_some(Stayers { of: tree, old, new })
+    }
+
+    fn of_account(&self, id: u64, tree: u32) -> Outcome {
+        match tree {
+            0 => Outcome { ring: Ring { id, size: 1 }, alias: None, continues: None },
+            _ => self.outcome(Node::new(Kind::Tree, tree)).expect("each tree has a ring"),
+        }
+    }
+
+    fn outcome(&self, node: Node) -> Option<Outcome> {
+        let (ring, alias) = follow(node, |it| Next::now(self.shard, it))?;
+        let continues = |alias| self.continues.get(&alias).copied().unwrap_or(Some(ring.id));
+        Some(Outcome { ring, alias, continues: alias.and_then(continues) })
+    }
+
+    fn old(&self, node: Node) -> Option<(Ring, Option<u32>)> {
+        follow(node, |it| {
+            let changed = self.journal.has_node(it).then(|| self.old_nodes.get(&it.0)).flatten();
+            changed.copied().unwrap_or_else(|| Next::now(self.shard, it))
+        })
+    }
+}
+
+/// The ring that a node leads to, and its alias if it is a giant.
+#[inline]
+fn follow(mut node: Node, next: impl Fn(Node) -> Next) -> Option<(Ring, Option<u32>)> {
+    loop {
+        match next(node) {
+            Next::Nothing => return None,
+            Next::Node(next) => node = next,
+            Next::Ring(ring) => {
+                return Some((ring, (node.kind() == Kind::Alias).then(|| node.index())));
+            }
+        }
+    }
+}
+
+/// The alias of a lower tree, if it is part of a giant.
+pub fn alias_of(shard: &Shard, tree: u32) -> Option<u32> {
+    follow(Node::new(Kind::Tree, tree), |it| Next::now(shard, it))?.1
+}
+
+/// Tells of each lower tree in a tree of either tier.
+pub fn lower_trees(shard: &Shard, (tier, tree): (Tier, u32), mut each: impl FnMut(u32)) {
+    if tier == Tier::Lower {
+        return each(tree);
+    }
+    let mut slots = Vec::new();
+    shard.forest.walk(tier, tree, &mut slots);
+    slots.into_iter().for_each(|it| each(shard.forest.tree_of_upper(it)));
+}
+
+/// Leaves in `slots` the stayers of a lower tree.
+pub fn list_stayers(shard: &Shard, tree: u32, newcomers: &FixedBitSet, slots: &mut Vec<Slot>) {
+    shard.forest.walk(Tier::Lower, tree, slots);
+    slots.retain(|&it| !newcomers.contains(it as usize) && Member::now(shard, it).is_at_home());
+}

@@ -1,0 +1,122 @@
+//! One worker's share of an epoch's feed.
+//!
+//! Newcomers that change ring are listed, which costs less than their journal does. So are stayers, up to an allowance.
+//! Beyond that the feed names only their trees, and the rows are made when they are read.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::comparison::{Comparison, Stayers, list_stayers, lower_trees};
+use super::table::Table;
+use crate::forest::Tier;
+use crate::look_up::Feed;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+pub struct FeedRows {
+    /// Other workers may have the same.
+    pub renames: Vec<(u64, u64)>,
+    /// Each account, with 0 if its ring is named for it, and otherwise with its ring's place in `rings`, from 1.
+    listed: Table<2>,
+    rings: Table<1>,
+    /// The trees whose accounts all move and are not listed, in ascending order, each with its ring.
+    pub unlisted: Vec<(u32, u64)>,
+}
+
+impl FeedRows {
+    pub fn new(comparison: &Comparison, listed_one_in: u64) -> Self {
+        let shard = comparison.shard;
+        let mut allowance = u64::from(shard.forest.graph().len()) / listed_one_in;
+        let (mut walked, mut unlisted) = (Vec::new(), Vec::new());
+        for (tree, ring) in trees_that_move(comparison) {
+            match allowance.checked_sub(shard.forest.tree(Tier::Lower, tree).size.into()) {
+                Some(left) => (allowance, _) = (left, walked.push((tree, ring))),
+                None => unlisted.push((tree, ring)),
+            }
+        }
+        unlisted.sort_unstable();
+
+        let mut listing = Listing::default();
+        let newcomers = comparison.newcomers(|it| {
+            let is_still_its_own = it.old.is_none() && it.account == it.new.ring.id;
+            let is_unlisted = || unlisted.binary_search_by_key(&it.tree, |it| it.0).is_ok();
+            if !(is_still_its_own || comparison.stays(it.old, &it.new) || is_unlisted()) {
+                listing.add(it.account, it.new.ring.id);
+            }
+        });
+        let mut slots = Vec::new();
+        for (tree, ring) in walked {
+            list_stayers(shard, tree, &newcomers, &mut slots);
+            slots.iter().for_each(|&it| listing.add(shard.forest.graph().at(it).id, ring));
+        }
+        let mut renames = Vec::from_iter(comparison.renames());
+        renames.sort_unstable();
+        renames.dedup();
+        listing.finish(renames, unlisted)
+    }
+
+    pub fn of(Feed { renames, moves }: Feed) -> Self {
+        let mut listing = Listing::default();
+        moves.into_iter().for_each(|(account, ring)| listing.add(account, ring));
+        listing.finish(renames, Vec::new())
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.renames.is_empty() && self.listed() == 0 && self.unlisted.is_empty()
+    }
+
+    pub fn byte_len(&self) -> usize {
+        let lists = size_of_val(&self.renames[..]) + size_of_val(&self.unlisted[..]);
+        self.listed.byte_len() + self.rings.byte_len() + lists
+    }
+
+    /// How many accounts are listed.
+    pub fn listed(&self) -> usize {
+        self.listed.len()
+    }
+
+    /// One of those, with its ring.
+    pub fn listed_at(&self, row: usize) -> (u64, u64) {
+        match self.listed.row(row) {
+            [account, 0] => (account, account),
+            [account, place] => (account, self.rings.get(place as usize - 1, 0)),
+        }
+    }
+}
+
+#[derive(Default)]
+struct Listing {
+    listed: Vec<[u64; 2]>,
+    rings: Vec<[u64; 1]>,
+    /// The hash has a random seed.
+    places: foldhash::HashMap<u64, u64>,
+}
+
+impl Listing {
+    fn add(&mut self, account: u64, ring: u64) {
+        let add = || (self.rings.push([ring]), self.rings.len() as u64).1;
+        let place = if account == ring { 0 } else { *self.places.entry(ring).or_insert_with(add) };
+        self.listed.push([account, place]);
+    }
+
+    fn finish(self, renames: Vec<(u64, u64)>, unlisted: Vec<(u32, u64)>) -> FeedRows {
+        let listed = Table::new(self.listed.iter().copied());
+        FeedRows { renames, listed, rings: Table::new(self.rings.iter().copied()), unlisted }
+    }
+}
+
+/// The lower trees whose stayers the feed must move, each with its ring.
+fn trees_that_move(comparison: &Comparison) -> Vec<(u32, u64)> {
+    let moves = |it: &Stayers| !comparison.stays(Some(it.old), &it.new);
+    let trees = comparison.trees().into_iter().filter(moves);
+    let mut trees = Vec::from_iter(trees.map(|it| (it.of, it.new.ring.id)));
+    let giants = Vec::from_iter(comparison.giants().into_iter().filter(moves));
+    for (giant, open_trees) in giants.iter().zip(comparison.trees_in(&giants)) {
+        for open in open_trees {
+            lower_trees(comparison.shard, open, |tree| {
+                let had_alias = comparison.had_alias(tree, giant.of);
+                trees.extend(had_alias.then_some((tree, giant.new.ring.id)));
+            });
+        }
+    }
+    trees.retain(|it| comparison.shard.forest.tree(Tier::Lower, it.0).homes > 0);
+    trees
+}

@@ -1,0 +1,245 @@
+//! What the epoch at work has overwritten in one shard so far.
+//!
+//! It is written with every change, so it only tests a bit and appends. Nothing is sorted or packed before the epoch
+//! is over.
+
+use std::io::{Read, Result, Write};
+use std::sync::{Arc, OnceLock};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use fixedbitset::FixedBitSet;
+use tidewater_dataflow::Epoch;
+
+use super::facts::{Kind, Member, Next, Node};
+use super::feed::FeedRows;
+use super::table::{Table, fold_sign, unfold_sign};
+use crate::forest::{self, Tier, Tree};
+use crate::ids::{Home, Slot};
+use crate::look_up::Ring;
+use crate::shard;
+use crate::top::Verdict;
+use crate::graph::Vertex;
+
+#[derive(Clone, Default)]
+pub struct Journal {
+    pub(super) epoch: Epoch,
+    workers: u32,
+    /// The size of a giant.
+    pub(super) giant: u32,
+    pub(super) has_a_past: bool,
+    /// How many changes to links the last epoch had here.
+    pub(super) last_changes: u64,
+    /// What each slot and node held when the epoch began, if it has been written since.
+    pub(super) slots: Vec<(Slot, Member)>,
+    pub(super) nodes: Vec<(Node, Next)>,
+    /// Which those are: first the slots, and then the nodes of each kind.
+    noted: [FixedBitSet; Node::KINDS as usize],
+    pub(super) links: Vec<LinkChange>,
+    /// As their owner: the accounts that have left a home, oldest first.
+    pub(super) departures: Vec<(u64, Home)>,
+    /// The accounts that have moved here, each with its last ring.
+    pub(super) arrivals: Vec<(u64, Ring)>,
+    /// The aliases that the top has told of, each with the old ring that its giant continues.
+    pub(super) giants: Vec<(u32, Option<u64>)>,
+    /// The feed, if it was read before the next epoch began. It is a cache.
+    pub(super) feed: OnceLock<Arc<FeedRows>>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct LinkChange {
+    pub ends: [Slot; 2],
+    /// Twice the delta, and one more if the link only came from another worker or went there.
+    code: i64,
+}
+
+impl LinkChange {
+    pub fn delta(self) -> i64 {
+        self.code >> 1
+    }
+}
+
+impl Journal {
+    /// An empty one for `epoch`, in the memory of this one.
+    pub(super) fn reused(mut self, epoch: Epoch, workers: u32, giant: u32) -> Self {
+        fn emptied<T>(mut log: Vec<T>) -> Vec<T> {
+            let room = 2 * log.len();
+            log.clear();
+            log.shrink_to(room);
+            log
+        }
+        self.slots.iter().for_each(|it| self.noted[0].remove(it.0 as usize));
+        self.nodes.iter().for_each(|it| self.noted[it.0.kind() as usize].remove(it.0.index() as _));
+        Self {
+            epoch,
+            workers,
+            giant,
+            has_a_past: epoch > Epoch(0),
+            last_changes: self.links.len() as u64,
+            slots: emptied(self.slots),
+            nodes: emptied(self.nodes),
+            noted: self.noted,
+            links: emptied(self.links),
+            departures: emptied(self.departures),
+            arrivals: emptied(self.arrivals),
+            ..Self::default()
+        }
+    }
+
+    /// Whether anybody can ask how things were before this epoch. If not, it notes nothing, and all is new.
+    pub fn has_a_past(&self) -> bool {
+        self.has_a_past
+    }
+
+    /// Each slot that has been given another account, home, tree or number of ghosts, and perhaps some others.
+    pub fn changed_slots(&self) -> impl ExactSizeIterator<Item = Slot> {
+        self.slots.iter().map(|it| it.0)
+    }
+
+    /// Each change to a link's sum so far, once, without the links that have only moved.
+    pub fn link_changes(&self) -> impl Iterator<Item = (Slot, Slot, i64)> {
+        let changes = self.links.iter().filter(|it| it.code & 1 == 0);
+        changes.map(|it| (it.ends[0], it.ends[1], it.delta()))
+    }
+
+    /// At most how many those are.
+    pub fn links_len(&self) -> usize {
+        self.links.len()
+    }
+
+    #[inline]
+    pub(super) fn has_slot(&self, slot: Slot) -> bool {
+        self.noted[0].contains(slot as usize)
+    }
+
+    #[inline]
+    pub(super) fn has_node(&self, node: Node) -> bool {
+        self.noted[node.kind() as usize].contains(node.index() as usize)
+    }
+
+    /// Whether it has yet to note that slot or node. It is then taken to have done so.
+    #[inline]
+    fn is_news(&mut self, kind: usize, index: u32) -> bool {
+        let (noted, index) = (&mut self.noted[kind], index as usize);
+        if self.has_a_past && index >= noted.len() {
+            noted.grow(index + index / 8 + 1);
+        }
+        self.has_a_past && !noted.put(index)
+    }
+
+    #[inline]
+    fn note(&mut self, node: Node, before: impl FnOnce() -> Next) {
+        if self.is_news((node.0 % Node::KINDS) as usize, node.index()) {
+            self.nodes.push((node, before()));
+        }
+    }
+}
+
+impl forest::Witness for Journal {
+    #[inline]
+    fn slot(&mut self, tier: Tier, slot: Slot, before: &Vertex) {
+        if tier == Tier::Upper {
+            self.note(Node::new(Kind::UpperSlot, slot), || Next::of_upper_slot(before));
+        } else if self.is_news(0, slot) {
+            self.slots.push((slot, Member::of(before)));
+        }
+    }
+
+    #[inline]
+    fn tree(&mut self, tier: Tier, tree: u32, before: &Tree) {
+        let workers = self.workers;
+        self.note(Node::tree(tier, tree), || Next::of_tree(before, |label| label / workers));
+    }
+}
+
+impl shard::Witness for Journal {
+    #[inline]
+    fn link(&mut self, a: Slot, b: Slot, delta: i64, is_move: bool) {
+        if self.has_a_past {
+            self.links.push(LinkChange { ends: [a, b], code: 2 * delta + i64::from(is_move) });
+        }
+    }
+
+    #[inline]
+    fn verdict(&mut self, port: u32, old: Option<Verdict>) {
+        self.note(Node::new(Kind::Port, port), || Next::of_verdict(old));
+    }
+
+    fn giant(&mut self, alias: u32, old: Option<Ring>, continues: Option<u64>) {
+        self.note(Node::new(Kind::Alias, alias), || old.map_or(Next::Nothing, Next::Ring));
+        self.giants.extend(self.has_a_past.then_some((alias, continues)));
+    }
+
+    fn forget(&mut self, alias: u32, old: Ring) {
+        self.note(Node::new(Kind::Alias, alias), || Next::Ring(old));
+    }
+
+    #[inline]
+    fn departure(&mut self, account: u64, old_home: Home) {
+        self.departures.extend(self.has_a_past.then_some((account, old_home)));
+    }
+
+    #[inline]
+    fn arrival(&mut self, account: u64, old: Ring) {
+        self.arrivals.extend(self.has_a_past.then_some((account, old)));
+    }
+}
+
+/// A journal as a checkpoint has it. Only that of the checkpoint's last epoch is saved so.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Packed {
+    head: (Epoch, u32, u32, bool, u64),
+    slots: Table<4>,
+    nodes: Table<3>,
+    links: Table<3>,
+    departures: Table<2>,
+    arrivals: Table<3>,
+    giants: Vec<(u32, Option<u64>)>,
+}
+
+impl BorshSerialize for Journal {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        let slot = |&(at, it): &(Slot, Member)| [at.into(), it.id, it.tree.into(), it.role.into()];
+        let node = |it: &(Node, Next)| [it.0.0.into(), it.1.encode()[0], it.1.encode()[1]];
+        let link = |it: &LinkChange| [it.ends[0].into(), it.ends[1].into(), fold_sign(it.code)];
+        let packed = Packed {
+            head: (self.epoch, self.workers, self.giant, self.has_a_past, self.last_changes),
+            slots: Table::new(self.slots.iter().map(slot)),
+            nodes: Table::new(self.nodes.iter().map(node)),
+            links: Table::new(self.links.iter().map(link)),
+            departures: Table::new(self.departures.iter().map(|it| [it.0, it.1.into()])),
+            arrivals: Table::new(self.arrivals.iter().map(|it| [it.0, it.1.id, it.1.size])),
+            giants: self.giants.clone(),
+        };
+        packed.serialize(writer)
+    }
+}
+
+impl BorshDeserialize for Journal {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let Packed { head, slots, nodes, links, departures, arrivals, giants } =
+            Packed::deserialize_reader(reader)?;
+        let (epoch, workers, giant, has_a_past, last_changes) = head;
+        let link =
+            |[a, b, it]: [u64; 3]| LinkChange { ends: [a as _, b as _], code: unfold_sign(it) };
+        let mut journal = Self {
+            epoch,
+            workers,
+            giant,
+            has_a_past,
+            last_changes,
+            links: links.rows().map(link).collect(),
+            departures: departures.rows().map(|[it, home]| (it, home as Home)).collect(),
+            arrivals: arrivals.rows().map(|[it, id, size]| (it, Ring { id, size })).collect(),
+            giants,
+            ..Self::default()
+        };
+        for [slot, id, tree, role] in slots.rows() {
+            journal.is_news(0, slot as Slot);
+            journal.slots.push((slot as Slot, Member { id, tree: tree as u32, role: role as u32 }));
+        }
+        for [node, next @ ..] in nodes.rows() {
+            journal.note(Node(node as u32), || Next::decode(next));
+        }
+        Ok(journal)
+    }
+}

@@ -1,0 +1,131 @@
+//! The slots, nodes or accounts that a read is about, in forms that a scan of a journal can test quickly.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use super::table::Table;
+
+/// Any odd number with well-mixed bits.
+const SCATTER: u64 = 0x9E37_79B9_7F4A_7C15;
+
+/// A set that may also claim a few numbers that are not in it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Sieve(Vec<u64>);
+
+impl Sieve {
+    pub fn new(keys: impl ExactSizeIterator<Item = u64>) -> Self {
+        let mut sieve = Self(vec![0; keys.len() / 2 + 16]);
+        for key in keys {
+            let (word, bit) = sieve.hole(key);
+            sieve.0[word] |= bit;
+        }
+        sieve
+    }
+
+    #[inline]
+    pub fn may_have(&self, key: u64) -> bool {
+        let (word, bit) = self.hole(key);
+        self.0[word] & bit != 0
+    }
+
+    #[inline]
+    fn hole(&self, key: u64) -> (usize, u64) {
+        let hash = key.wrapping_mul(SCATTER) >> 32;
+        ((hash as usize * self.0.len()) >> 32, 1 << (hash % 64))
+    }
+}
+
+/// Slots or nodes in ascending order. A read gives its results in the same *places*.
+pub enum Keys {
+    All(Range<u32>),
+    Some(Vec<u32>, Sieve),
+}
+
+impl Keys {
+    pub fn some(keys: impl IntoIterator<Item = u32>) -> Self {
+        let mut keys = Vec::from_iter(keys);
+        keys.sort_unstable();
+        keys.dedup();
+        let sieve = Sieve::new(keys.iter().map(|&it| it.into()));
+        Self::Some(keys, sieve)
+    }
+
+    pub fn len(&self) -> usize {
+        match self {
+            Self::All(range) => range.len(),
+            Self::Some(keys, _) => keys.len(),
+        }
+    }
+
+    #[inline]
+    pub fn at(&self, place: usize) -> u32 {
+        match self {
+            Self::All(range) => range.start + place as u32,
+            Self::Some(keys, _) => keys[place],
+        }
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = u32> {
+        (0..self.len()).map(|place| self.at(place))
+    }
+
+    #[inline]
+    pub fn find(&self, key: u32) -> Option<usize> {
+        match self {
+            Self::All(range) => range.contains(&key).then(|| (key - range.start) as usize),
+            Self::Some(keys, sieve) if sieve.may_have(key.into()) => keys.binary_search(&key).ok(),
+            Self::Some(..) => None,
+        }
+    }
+
+    /// The place of one that is among them.
+    #[inline]
+    pub fn place(&self, key: u32) -> usize {
+        self.find(key).expect("the key was asked for")
+    }
+
+    /// Tells of each row that begins with one of them, after its place. The table is in order.
+    pub fn join<const N: usize>(&self, table: &Table<N>, mut each: impl FnMut(usize, [u64; N])) {
+        let Some(last) = self.len().checked_sub(1) else { return };
+        let start = table.search(0..table.len(), self.at(0).into());
+        let mut rows = start..table.search(start..table.len(), u64::from(self.at(last)) + 1);
+        if rows.len() < 16 * self.len() {
+            for row in rows {
+                self.find(table.get(row, 0) as u32).inspect(|&it| each(it, table.row(row)));
+            }
+        } else {
+            for (place, key) in self.iter().map(u64::from).enumerate() {
+                rows.start = table.search(rows.clone(), key);
+                if !rows.is_empty() && table.get(rows.start, 0) == key {
+                    each(place, table.row(rows.start));
+                }
+            }
+        }
+    }
+}
+
+/// For each of some accounts, the first value that is offered.
+pub struct Firsts<V> {
+    /// The hash has a random seed.
+    values: foldhash::HashMap<u64, Option<V>>,
+    sieve: Sieve,
+}
+
+impl<V: Copy> Firsts<V> {
+    pub fn new(accounts: &[u64]) -> Self {
+        let values = accounts.iter().map(|&it| (it, None)).collect();
+        Self { values, sieve: Sieve::new(accounts.iter().copied()) }
+    }
+
+    #[inline]
+    pub fn offer(&mut self, account: u64, value: impl FnOnce() -> V) {
+        if self.sieve.may_have(account) {
+            self.values.get_mut(&account).map(|first| first.get_or_insert_with(value));
+        }
+    }
+
+    pub fn get(&self, account: u64) -> Option<V> {
+        *self.values.get(&account)?
+    }
+}

@@ -1,0 +1,102 @@
+//! The members of a ring. A small ring's are found by a search over its links, and a large one's by a scan.
+
+use std::collections::BTreeSet;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_dataflow::{AsOf, Scope};
+
+use super::keys::Keys;
+use super::past::{Past, SCATTERED, Sources};
+use super::questions::homes_of;
+use super::smallest::{Smallest, smallest};
+use crate::ids::worker;
+use crate::look_up::Ring;
+use crate::map::Map;
+
+const SCAN: &str = "members";
+const SEARCH: &str = "neighbourhood";
+
+/// The largest ring that is searched. Tests take a small one, so that they scan too.
+const SEARCHED: u64 = if cfg!(debug_assertions) { 24 } else { 1 << 12 };
+/// A search gives way to a scan after so many round trips.
+const ROUNDS: usize = 12;
+/// A worker follows so many links in a row, since each may cost a pass over its later journals.
+const LEVELS: usize = if cfg!(debug_assertions) { 3 } else { 32 };
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+struct Wanted {
+    ring: u64,
+    /// The smallest `count` members above `after` are wanted.
+    after: Option<u64>,
+    count: u32,
+}
+
+/// The accounts that a worker has reached, each with whether it may have links that were not followed.
+type Reached = Vec<(u64, bool)>;
+
+pub(super) fn register(sources: &Sources, scope: &Scope) {
+    sources.answer(scope, SCAN, scan);
+    sources.answer(scope, SEARCH, search);
+}
+
+/// The first `limit` members of `ring` that are above `after`, in ascending order.
+pub async fn members<J: AsOf>(
+    job: &J,
+    ring: Ring,
+    after: Option<u64>,
+    limit: usize,
+) -> Result<Vec<u64>, J::Error> {
+    if ring.size <= SEARCHED
+        && let Some(all) = connected_to(job, ring).await?
+    {
+        return Ok(all.into_iter().filter(|&it| Some(it) > after).take(limit).collect());
+    }
+    smallest::<_, _, _, ()>(job, SCAN, limit, |count| Wanted { ring: ring.id, after, count }).await
+}
+
+/// All of a ring, unless that takes too many round trips. The first asks one worker, and the others all.
+async fn connected_to<J: AsOf>(job: &J, ring: Ring) -> Result<Option<BTreeSet<u64>>, J::Error> {
+    let (mut found, mut asked) = (BTreeSet::from([ring.id]), BTreeSet::new());
+    let home = if ring.size > 1 { homes_of(job, &[ring.id]).await?[0] } else { None };
+    let Some(home) = home else { return Ok(Some(found)) };
+    let mut reached: Reached = job.ask_retained(worker(home), SEARCH, vec![ring.id]).await?;
+    for _ in 0..ROUNDS {
+        found.extend(reached.iter().map(|it| it.0));
+        let next = reached.iter().filter(|it| it.1 && asked.insert(it.0));
+        let next = Vec::from_iter(next.map(|it| it.0));
+        if found.len() as u64 >= ring.size || next.is_empty() {
+            return Ok(Some(found));
+        }
+        reached = job.ask_all_retained::<_, Reached>(SEARCH, next).await?.concat();
+    }
+    Ok(None)
+}
+
+fn search(past: &mut Past, accounts: Vec<u64>) -> Option<Reached> {
+    let (mut level, _) = past.slots_of(&accounts)?;
+    let mut seen = Map::from_iter(level.iter().map(|it| (it, ())));
+    for _ in 0..LEVELS {
+        let ends = past.slot_ends(&level)?.into_iter();
+        level = Keys::some(
+            ends.filter(|it| it.2 > 0 && seen.insert(it.1, ()).is_none()).map(|it| it.1),
+        );
+    }
+    let slots = Keys::some(seen.into_keys());
+    let members = slots.iter().zip(past.members(&slots)?);
+    Some(members.map(|(slot, it)| (it.id, it.is_split() || level.find(slot).is_some())).collect())
+}
+
+fn scan(past: &mut Past, Wanted { ring, after, count }: Wanted) -> Option<(Vec<u64>, ())> {
+    let mut found = Smallest::new(count);
+    for slots in past.pages()? {
+        let mut members = past.members(&Keys::All(slots))?;
+        past.spend(SCATTERED * members.len());
+        members.retain(|it| {
+            it.tree != 0 && it.id >= ring && Some(it.id) > after && found.may_keep(&it.id)
+        });
+        let rings = past.rings(members.iter().map(|it| it.tree))?;
+        let members = members.iter().zip(rings).filter(|it| it.1.is_some_and(|it| it.id == ring));
+        found.extend(members.map(|it| it.0.id));
+    }
+    Some((found.sorted(), ()))
+}

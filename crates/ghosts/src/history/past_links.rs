@@ -1,0 +1,116 @@
+//! One worker's links, read as of a complete epoch.
+//!
+//! Links are logged by slot. A slot has none when it is given to another account, so to subtract the later changes is
+//! right whoever has had it since.
+
+use tidewater_dataflow::Epoch;
+
+use super::facts::Member;
+use super::keys::Keys;
+use super::past::{Past, SCATTERED, STEP};
+use super::table::unfold_sign;
+use crate::ids::Slot;
+use crate::map::Map;
+
+/// `(account, far account, sum)`.
+pub type End = (u64, u64, i64);
+
+/// The place of a slot among those that were asked for, the far slot, and the sum.
+pub type SlotEnd = (u32, Slot, i64);
+
+/// A moment: an epoch, and how many changes to links it had logged.
+type Mark = (Epoch, usize);
+
+impl Past<'_> {
+    /// Each end that some slots had with a sum other than zero, in no order.
+    pub fn slot_ends(&mut self, slots: &Keys) -> Option<Vec<SlotEnd>> {
+        // The present is copied in steps. Each has the place where it stopped, and its moment.
+        let (mut ends, mut steps, mut place) = (Vec::new(), Vec::<(usize, Mark)>::new(), 0);
+        while place < slots.len() {
+            let epoch = self.epoch;
+            let ((shard, open), before) = (self.present()?, ends.len() + place);
+            let (graph, mark) =
+                (shard.forest.graph(), open.map_or((epoch, 0), |it| (it.epoch, it.links.len())));
+            while place < slots.len() && SCATTERED * (ends.len() + place - before) < STEP {
+                (place + 8 < slots.len()).then(|| graph.prefetch_list(slots.at(place + 8), 0));
+                ends.extend(graph.ends(slots.at(place)).map(|(far, sum)| (place as u32, far, sum)));
+                place += 1;
+            }
+            steps.push((place, mark));
+            self.spend(SCATTERED * (ends.len() + place - before));
+        }
+        let Some(&(_, last)) = steps.last() else { return Some(ends) };
+        let (mut deltas, mut is_changed) = (Map::<_, i64>::default(), vec![false; slots.len()]);
+        self.link_changes(last, |moment, [a, b], delta| {
+            for (near, far) in [(a, b), (b, a)] {
+                if let Some(place) = slots.find(near)
+                    && moment < steps[steps.partition_point(|it| it.0 <= place)].1
+                {
+                    *deltas.entry((place as u32, far)).or_default() += delta;
+                    is_changed[place] = true;
+                }
+            }
+        })?;
+        self.spend(ends.len());
+        for (place, far, sum) in ends.iter_mut().filter(|it| is_changed[it.0 as usize]) {
+            *sum -= deltas.remove(&(*place, *far)).unwrap_or(0);
+        }
+        ends.extend(deltas.into_iter().map(|((place, far), delta)| (place, far, -delta)));
+        ends.retain(|it| it.2 != 0);
+        Some(ends)
+    }
+
+    /// The slots of those `accounts` that had one here, and what each held.
+    pub fn slots_of(&mut self, accounts: &[u64]) -> Option<(Keys, Vec<Member>)> {
+        let mut found = Vec::from_iter(self.find(accounts)?.into_iter().flatten());
+        self.spend(SCATTERED * found.len());
+        found.sort_unstable_by_key(|it| it.0);
+        found.dedup_by_key(|it| it.0);
+        Some((Keys::some(found.iter().map(|it| it.0)), found.iter().map(|it| it.1).collect()))
+    }
+
+    /// Names the accounts at both ends. `members` are those of the slots that were asked for.
+    pub fn with_accounts(
+        &mut self,
+        members: &[Member],
+        mut ends: Vec<SlotEnd>,
+    ) -> Option<Vec<End>> {
+        self.spend(SCATTERED * ends.len());
+        ends.sort_unstable_by_key(|it| it.1);
+        let far_members = self.members(&Keys::some(ends.iter().map(|it| it.1)))?;
+        self.spend(SCATTERED * ends.len());
+        let mut named = Vec::with_capacity(ends.len());
+        for (ends, far) in ends.chunk_by(|a, b| a.1 == b.1).zip(far_members) {
+            named.extend(ends.iter().map(|it| (members[it.0 as usize].id, far.id, it.2)));
+        }
+        Some(named)
+    }
+
+    /// Tells of each change to a link after the epoch and before `end`, in no order, with its moment.
+    fn link_changes(
+        &mut self,
+        end: Mark,
+        mut each: impl FnMut(Mark, [Slot; 2], i64),
+    ) -> Option<()> {
+        // The last epoch may be sealed while it is read, and keeps its order then.
+        let mut read = 0;
+        while read < end.1
+            && let Some(open) = self.present()?.1.filter(|it| it.epoch == end.0)
+        {
+            let rows = read..end.1.min(read + STEP);
+            rows.clone()
+                .for_each(|it| each((end.0, it), open.links[it].ends, open.links[it].delta()));
+            read = rows.end;
+            self.spend(rows.len());
+        }
+        self.spend(self.later.iter().filter_map(|it| Some(it.logs.as_ref()?.links.len())).sum());
+        for later in self.later.iter().filter(|it| it.epoch <= end.0) {
+            let Some(links) = later.logs.as_ref().map(|it| &it.links) else { continue };
+            for row in if later.epoch == end.0 { read..end.1 } else { 0..links.len() } {
+                let [a, b, delta] = links.row(row);
+                each((later.epoch, row), [a as Slot, b as Slot], unfold_sign(delta));
+            }
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,145 @@
+//! The reads that have no bound on their size, and so come in parts: the feed and the exports.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
+use tidewater_dataflow::{AsOf, Reads, Record, Scope, WorkerId};
+
+use super::keys::Keys;
+use super::past::{Past, SCATTERED, Sources};
+use super::past_links::End;
+use crate::look_up::Feed;
+
+const PAGES: &str = "pages";
+const ALL_RINGS: &str = "all rings";
+const ALL_LINKS: &str = "all links";
+const MOVES: &str = "moves";
+
+/// About how many rows all workers together put in the first part of a feed, which is usually all of it.
+const FIRST_ROWS: u32 = if cfg!(debug_assertions) { 1 << 6 } else { 1 << 21 };
+/// About how many one worker puts in each later part.
+const LATER_ROWS: u32 = if cfg!(debug_assertions) { 1 << 8 } else { 1 << 18 };
+/// How many pages an export reads at a time. More would take cores from the job.
+const PAGES_AHEAD: usize = 4;
+
+/// How many of a worker's listed rows have been read, and then how many pages for the others.
+type Cursor = (u64, u32);
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+struct Moves {
+    /// Only the first answer has them.
+    renames: Vec<(u64, u64)>,
+    rows: Vec<(u64, u64)>,
+    next: Option<Cursor>,
+}
+
+pub(super) fn register(sources: &Sources, scope: &Scope) {
+    sources.answer(scope, PAGES, |past, (): ()| past.pages());
+    sources.answer(scope, ALL_RINGS, rings_in);
+    sources.answer(scope, ALL_LINKS, links_in);
+    let sources = sources.clone();
+    scope.answer(MOVES, move |epoch, it| moves(&mut sources.as_of(epoch, Reads::Feeds), it));
+}
+
+/// `(account, ring)` for each account whose ring is not its own id, in no order.
+pub fn all_rings<J: AsOf + Clone>(job: J) -> impl Stream<Item = Result<Vec<(u64, u64)>, J::Error>> {
+    by_pages(job, ALL_RINGS)
+}
+
+/// `(from, to, sum)` for each pair whose sum is not zero, in no order. `from` is the smaller account.
+pub fn all_links<J: AsOf + Clone>(
+    job: J,
+) -> impl Stream<Item = Result<Vec<(u64, u64, i64)>, J::Error>> {
+    by_pages(job, ALL_LINKS)
+}
+
+fn by_pages<J: AsOf + Clone, A: Record>(
+    job: J,
+    name: &'static str,
+) -> impl Stream<Item = Result<A, J::Error>> {
+    let parts = async move {
+        let of_workers: Vec<Vec<Range<u32>>> = job.ask_all_retained(PAGES, ()).await?;
+        let mut pages = Vec::new();
+        for (worker, own) in (0..).map(WorkerId).zip(of_workers) {
+            pages.extend(own.into_iter().map(|it| (it.start, it.end, worker)));
+        }
+        // The workers then take turns.
+        pages.sort_unstable();
+        let read = move |(start, end, worker)| {
+            let job = job.clone();
+            async move { job.ask_retained::<Range<u32>, _>(worker, name, start..end).await }
+        };
+        Ok(stream::iter(pages).map(read).buffered(PAGES_AHEAD))
+    };
+    stream::once(parts).try_flatten()
+}
+
+/// The epoch's changes, in parts of bounded size. The first part has all the renames.
+pub fn feed<J: AsOf + Clone>(job: J) -> impl Stream<Item = Result<Feed, J::Error>> {
+    let parts = async move {
+        let wanted = (None::<Cursor>, FIRST_ROWS.div_ceil(job.router().workers()));
+        let shares: Vec<Moves> = job.ask_all_retained(MOVES, wanted).await?;
+        let unfinished = (0..).map(WorkerId).zip(&shares);
+        let unfinished = unfinished.filter_map(|(worker, it)| Some((worker, it.next?))).collect();
+        let mut renames = Vec::from_iter(shares.iter().flat_map(|it| &it.renames).copied());
+        renames.sort_unstable();
+        renames.dedup();
+        let moves = shares.into_iter().flat_map(|share| share.rows).collect();
+        let first = stream::once(async move { Ok(Feed { renames, moves }) });
+        Ok(first.chain(stream::try_unfold((job, unfinished), more_moves)))
+    };
+    stream::once(parts).try_flatten()
+}
+
+/// The job, and each worker that has more moves.
+type Bookmark<J> = (J, Vec<(WorkerId, Cursor)>);
+
+async fn more_moves<J: AsOf>(
+    (job, mut unfinished): Bookmark<J>,
+) -> Result<Option<(Feed, Bookmark<J>)>, J::Error> {
+    let Some((worker, from)) = unfinished.pop() else { return Ok(None) };
+    let Moves { rows, next, .. } =
+        job.ask_retained(worker, MOVES, (Some(from), LATER_ROWS)).await?;
+    unfinished.extend(next.map(|next| (worker, next)));
+    Ok(Some((Feed { renames: Vec::new(), moves: rows }, (job, unfinished))))
+}
+
+fn rings_in(past: &mut Past, page: Range<u32>) -> Option<Vec<(u64, u64)>> {
+    let members = past.members(&Keys::All(page))?;
+    let rings = past.rings(members.iter().map(|it| it.tree))?;
+    let rows = members.iter().zip(rings).filter_map(|(it, ring)| Some((it.id, ring?.id)));
+    Some(rows.filter(|(account, ring)| account != ring).collect())
+}
+
+/// Each link is given with the earlier of its slots.
+fn links_in(past: &mut Past, page: Range<u32>) -> Option<Vec<End>> {
+    let slots = Keys::All(page);
+    let (members, mut ends) = (past.members(&slots)?, past.slot_ends(&slots)?);
+    ends.retain(|it| slots.at(it.0 as usize) < it.1);
+    let ends = past.with_accounts(&members, ends)?.into_iter();
+    Some(ends.map(|(a, b, sum)| (a.min(b), a.max(b), sum)).collect())
+}
+
+/// About so many `rows`. The first answer, which all workers give at once, reads no pages.
+fn moves(past: &mut Past, (from, rows): (Option<Cursor>, u32)) -> Option<Moves> {
+    let Some(feed) = past.feed()? else { return Some(Moves::default()) };
+    let ((start, mut page), rows) = (from.unwrap_or_default(), rows as usize);
+    let end = feed.listed().min(start as usize + rows);
+    let mut found = Vec::from_iter((start as usize..end).map(|it| feed.listed_at(it)));
+    let pages = if feed.unlisted.is_empty() { Vec::new() } else { past.pages()? };
+    while let Some(slots) =
+        pages.get(page as usize).filter(|_| from.is_some() && found.len() < rows)
+    {
+        let members = past.members(&Keys::All(slots.clone()))?;
+        past.spend(SCATTERED * members.len());
+        found.extend(members.into_iter().filter_map(|member| {
+            let place = feed.unlisted.binary_search_by_key(&member.tree, |it| it.0).ok()?;
+            Some((member.id, feed.unlisted[place].1))
+        }));
+        page += 1;
+    }
+    let has_more = end < feed.listed() || (page as usize) < pages.len();
+    let renames = if from.is_none() { feed.renames.clone() } else { Vec::new() };
+    Some(Moves { renames, rows: found, next: has_more.then_some((end as u64, page)) })
+}

@@ -1,0 +1,196 @@
+//! The accounts of one worker that an epoch has given another ring, in *parts*, for the stage after solving.
+//!
+//! All that have stayed in one giant are one part, so the cost follows the epoch's changes and not the giant's size.
+
+use fixedbitset::FixedBitSet;
+
+use crate::forest::Tier;
+use crate::history::Journal;
+use crate::history::comparison::{Comparison, Outcome, Stayers, alias_of, list_stayers, lower_trees};
+use crate::ids::{SegmentId, Slot};
+use crate::look_up::Ring;
+use crate::map::Map;
+use crate::shard::Shard;
+
+/// Some accounts on one worker, which an epoch has taken from one ring to one ring.
+#[derive(Clone, Copy, Debug)]
+pub struct Settled {
+    /// Which part they are.
+    pub segment: SegmentId,
+    /// How many they are, which is at least one.
+    pub accounts: u64,
+    /// The smallest of them. For those that have stayed in a giant it is only a lower bound.
+    pub least: u64,
+    /// The ring that they were in when the last epoch ended. Without one, each was alone.
+    pub old: Option<Ring>,
+    /// The ring that they are in now.
+    pub ring: Ring,
+    /// Whether that continues the old one, so that the feed does not move them.
+    pub stays: bool,
+}
+
+/// Every account whose ring has another name or size is in one part. They hold until the next epoch begins.
+#[derive(Default)]
+pub struct Parts {
+    settled: Vec<Settled>,
+    contents: Vec<Contents>,
+    newcomers: FixedBitSet,
+    /// Each newcomer's part and slot, in ascending order.
+    listed: Vec<(u32, Slot)>,
+    /// The part of each newcomer's slot, and of the stayers of each tree and alias.
+    by_slot: Map<u32, u32>,
+    by_tree: Map<u32, u32>,
+    by_alias: Map<u32, u32>,
+}
+
+enum Contents {
+    Newcomers,
+    /// The stayers of a lower tree.
+    Tree(u32),
+    /// The stayers of the lower trees in the first list's that have kept their alias, and of the second list's.
+    Giant(Vec<(Tier, u32)>, Vec<u32>),
+}
+
+impl Parts {
+    pub fn new(journal: &Journal, shard: &Shard) -> Self {
+        let (comparison, mut parts) = (&Comparison::new(journal, shard), Self::default());
+        // How many accounts of each tree and of each alias are in the parts so far.
+        let (mut of_tree, mut of_alias) = (Map::<u32, u64>::default(), Map::<u32, u64>::default());
+        let mut count = |new: &Outcome, accounts| {
+            new.alias.inspect(|&it| *of_alias.entry(it).or_default() += accounts);
+        };
+        let trees = comparison.trees();
+        of_tree.extend(trees.iter().map(|it| (it.of, 0)));
+
+        // The hash has a random seed.
+        let mut by_rings = foldhash::HashMap::default();
+        parts.newcomers = comparison.newcomers(|it| {
+            if it.old.is_none() && it.new.ring.size == 1 {
+                return;
+            }
+            let rings = (it.old.map(|old| old.id), it.new.ring.id);
+            let add =
+                || parts.add(comparison, (it.old, &it.new), (0, u64::MAX), Contents::Newcomers);
+            let place = *by_rings.entry(rings).or_insert_with(add);
+            let part = &mut parts.settled[place as usize];
+            (part.accounts, part.least) = (part.accounts + 1, part.least.min(it.account));
+            parts.listed.extend((it.slot != 0).then_some((place, it.slot)));
+            of_tree.entry(it.tree).and_modify(|accounts| *accounts += 1);
+            count(&it.new, 1);
+        });
+        parts.listed.sort_unstable();
+        parts.by_slot = parts.listed.iter().map(|&(place, slot)| (slot, place)).collect();
+
+        // A giant has several aliases, and its trees go from one to another. All these stayers are one part.
+        let mut rests = foldhash::HashMap::default();
+        let mut rest_of = |parts: &mut Self, &Stayers { old, new, .. }: &Stayers, accounts| {
+            let (least, contents) = (old.id.max(new.ring.id), Contents::Giant(Vec::new(), Vec::new()));
+            let add = || parts.add(comparison, (Some(old), &new), (0, least), contents);
+            let place: u32 = *rests.entry((old.id, new.ring.id)).or_insert_with(add);
+            parts.settled[place as usize].accounts += accounts;
+            place
+        };
+        for stayers @ &Stayers { of: tree, old, ref new } in &trees {
+            let accounts = u64::from(shard.forest.tree(Tier::Lower, tree).homes) - of_tree[&tree];
+            if accounts == 0 {
+                continue;
+            }
+            let place = if new.alias.is_some() && comparison.stays(Some(old), new) {
+                rest_of(&mut parts, stayers, accounts)
+            } else {
+                let least = parts.least_stayer(shard, tree);
+                parts.add(comparison, (Some(old), new), (accounts, least), Contents::Tree(tree))
+            };
+            if let Contents::Giant(_, trees) = &mut parts.contents[place as usize] {
+                trees.push(tree);
+            }
+            parts.by_tree.insert(tree, place);
+            count(new, accounts);
+        }
+
+        let giants = comparison.giants();
+        for (giant, trees) in giants.iter().zip(comparison.trees_in(&giants)) {
+            let homes = trees.iter().map(|&(tier, it)| u64::from(shard.forest.tree(tier, it).homes));
+            let accounts = homes.sum::<u64>() - of_alias.get(&giant.of).unwrap_or(&0);
+            if accounts > 0 {
+                let place = rest_of(&mut parts, giant, accounts);
+                if let Contents::Giant(open, _) = &mut parts.contents[place as usize] {
+                    open.extend(trees);
+                }
+                parts.by_alias.insert(giant.of, place);
+            }
+        }
+        parts
+    }
+
+    /// In the order of their ids.
+    pub fn settled(&self) -> &[Settled] {
+        &self.settled
+    }
+
+    /// Whether a part is all that have stayed in a giant, and so has no exact `least`.
+    pub fn is_rest_of_giant(&self, id: SegmentId) -> bool {
+        matches!(self.contents[id.0 as usize], Contents::Giant(..))
+    }
+
+    /// The part of an account that is at home here, if it is in one.
+    pub fn of_slot(&self, shard: &Shard, slot: Slot) -> Option<SegmentId> {
+        let tree = shard.forest.graph().at(slot).tree;
+        let place = match self.newcomers.contains(slot as usize) {
+            true => self.by_slot.get(&slot),
+            false => self.by_tree.get(&tree).or_else(|| self.by_alias.get(&alias_of(shard, tree)?)),
+        };
+        place.map(|&it| SegmentId(it))
+    }
+
+    /// Appends a part's slots. An account that has lost its links as it moved here may have none.
+    pub fn members(&self, shard: &Shard, SegmentId(place): SegmentId, slots: &mut Vec<Slot>) {
+        let mut stayers = Vec::new();
+        let mut add_stayers = |tree| {
+            list_stayers(shard, tree, &self.newcomers, &mut stayers);
+            slots.extend(&stayers);
+        };
+        match &self.contents[place as usize] {
+            Contents::Tree(tree) => add_stayers(*tree),
+            Contents::Giant(open_trees, others) => {
+                others.iter().copied().for_each(&mut add_stayers);
+                for &open in open_trees {
+                    lower_trees(shard, open, |it| {
+                        if !self.by_tree.contains_key(&it) {
+                            add_stayers(it);
+                        }
+                    });
+                }
+            }
+            Contents::Newcomers => {
+                let rest = &self.listed[self.listed.partition_point(|it| it.0 < place)..];
+                slots.extend(rest.iter().take_while(|it| it.0 == place).map(|it| it.1));
+            }
+        }
+    }
+
+    fn least_stayer(&self, shard: &Shard, tree: u32) -> u64 {
+        let (graph, least) = (shard.forest.graph(), shard.forest.tree(Tier::Lower, tree).least);
+        let is_stayer = |it| !self.newcomers.contains(it as usize) && graph.at(it).home().is_none();
+        if shard.slot_of(least).is_some_and(is_stayer) {
+            return least;
+        }
+        let mut slots = Vec::new();
+        list_stayers(shard, tree, &self.newcomers, &mut slots);
+        slots.iter().map(|&it| graph.at(it).id).min().expect("the tree has stayers")
+    }
+
+    fn add(
+        &mut self,
+        comparison: &Comparison,
+        (old, new): (Option<Ring>, &Outcome),
+        (accounts, least): (u64, u64),
+        contents: Contents,
+    ) -> u32 {
+        let (place, stays) = (self.settled.len() as u32, comparison.stays(old, new));
+        let segment = SegmentId(place);
+        self.settled.push(Settled { segment, accounts, least, old, ring: new.ring, stays });
+        self.contents.push(contents);
+        place
+    }
+}
