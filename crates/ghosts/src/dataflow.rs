@@ -24,7 +24,7 @@ use crate::apply::Apply;
 use crate::balance::Balance;
 use crate::change::{Change, LINKS};
 use crate::forest::Bounds;
-use crate::history::SavedHistory;
+use crate::history::{self, SavedHistory};
 use crate::ids::{Home, TOP, worker};
 use crate::limits::Limits;
 use crate::load::Load;
@@ -46,6 +46,7 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
     let changes = scope.input::<Change>(LINKS);
     let (id, router) = (scope.worker(), scope.router());
     let (shard, history) = (SavedShard::new(scope, &limits), SavedHistory::new(scope, limits));
+    history::register(scope, shard.clone(), history.clone());
     let bounds = Bounds { small: limits.small, full: limits.top_full, giant: limits.giant.into() };
     let top = SavedTop::new(scope, router.workers(), bounds);
 

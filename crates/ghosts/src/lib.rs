@@ -59,6 +59,8 @@ mod message;
 
 mod open;
 
+mod parts;
+
 mod phase;
 
 mod port;
@@ -68,7 +70,6 @@ mod route;
 mod shard;
 
 mod solve;
-mod parts;
 
 mod table;
 

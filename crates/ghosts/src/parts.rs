@@ -6,7 +6,9 @@ use fixedbitset::FixedBitSet;
 
 use crate::forest::Tier;
 use crate::history::Journal;
-use crate::history::comparison::{Comparison, Outcome, Stayers, alias_of, list_stayers, lower_trees};
+use crate::history::comparison::{
+    Comparison, Outcome, Stayers, alias_of, list_stayers, lower_trees,
+};
 use crate::ids::{SegmentId, Slot};
 use crate::look_up::Ring;
 use crate::map::Map;
@@ -84,7 +86,8 @@ impl Parts {
         // A giant has several aliases, and its trees go from one to another. All these stayers are one part.
         let mut rests = foldhash::HashMap::default();
         let mut rest_of = |parts: &mut Self, &Stayers { old, new, .. }: &Stayers, accounts| {
-            let (least, contents) = (old.id.max(new.ring.id), Contents::Giant(Vec::new(), Vec::new()));
+            let (least, contents) =
+                (old.id.max(new.ring.id), Contents::Giant(Vec::new(), Vec::new()));
             let add = || parts.add(comparison, (Some(old), &new), (0, least), contents);
             let place: u32 = *rests.entry((old.id, new.ring.id)).or_insert_with(add);
             parts.settled[place as usize].accounts += accounts;
@@ -110,7 +113,8 @@ impl Parts {
 
         let giants = comparison.giants();
         for (giant, trees) in giants.iter().zip(comparison.trees_in(&giants)) {
-            let homes = trees.iter().map(|&(tier, it)| u64::from(shard.forest.tree(tier, it).homes));
+            let homes =
+                trees.iter().map(|&(tier, it)| u64::from(shard.forest.tree(tier, it).homes));
             let accounts = homes.sum::<u64>() - of_alias.get(&giant.of).unwrap_or(&0);
             if accounts > 0 {
                 let place = rest_of(&mut parts, giant, accounts);

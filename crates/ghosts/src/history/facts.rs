@@ -9,11 +9,11 @@
 //! The chain leaves out the nodes that a tree does not have. A giant that gains an account thus changes one node.
 
 use crate::forest::{Tier, Tree};
+use crate::graph::Vertex;
 use crate::ids::{Label, Slot};
 use crate::look_up::Ring;
 use crate::shard::Shard;
 use crate::top::Verdict;
-use crate::graph::Vertex;
 
 /// What a slot holds.
 #[derive(Clone, Copy, Default, PartialEq)]

@@ -14,11 +14,11 @@ use super::facts::{Kind, Member, Next, Node};
 use super::feed::FeedRows;
 use super::table::{Table, fold_sign, unfold_sign};
 use crate::forest::{self, Tier, Tree};
+use crate::graph::Vertex;
 use crate::ids::{Home, Slot};
 use crate::look_up::Ring;
 use crate::shard;
 use crate::top::Verdict;
-use crate::graph::Vertex;
 
 #[derive(Clone, Default)]
 pub struct Journal {

@@ -1,5 +1,7 @@
 //! The algorithm against the oracle, under shuffled schedules, with no ledger or network around it.
 
 mod any_graph;
+mod cases;
+mod census;
 mod every_shape;
 mod trial;

@@ -1,9 +1,12 @@
 //! Feeds the job and the oracle the same changes, and compares all that they say.
 
+mod lists;
+
 use std::collections::BTreeMap;
 
-use tidewater_dataflow::{Epoch, Forgotten, TestCluster};
-use tidewater_ghosts::{self as rings, LINKS, Limits};
+use futures_util::{FutureExt, TryStreamExt};
+use tidewater_dataflow::{Epoch, Forgotten, TestCluster, TestSnapshot};
+use tidewater_ghosts::{self as rings, EndFilter, LINKS, Limits, Ring};
 use tidewater_workload::Change;
 use tidewater_workload::oracle::{Graph, Rings};
 
@@ -111,19 +114,87 @@ impl Trial {
         self.run.digest(Epoch(epoch))
     }
 
-    pub fn feed_is_right(&self, _: u64) -> Result<(), Forgotten> {
+    /// Panics if the feed is wrong.
+    pub fn feed_is_right(&self, epoch: u64) -> Result<(), Forgotten> {
+        let parts = rings::feed(TestSnapshot(&self.run, Epoch(epoch)));
+        let parts: Vec<_> = ready(parts.try_collect())?;
+        let before = epoch.checked_sub(1).into_iter().flat_map(|last| self.rings(last).iter());
+        let mut folded: BTreeMap<u64, u64> = before.collect();
+        let renames: BTreeMap<u64, u64> = parts[0].renames.iter().copied().collect();
+        renames.keys().for_each(|&old| _ = folded.entry(old).or_insert(old));
+        folded.values_mut().for_each(|ring| *ring = *renames.get(ring).unwrap_or(ring));
+        let mut moved = BTreeMap::new();
+        for (account, ring) in parts.into_iter().flat_map(|part| part.moves) {
+            assert_eq!(moved.insert(account, ring), None, "{account} moved twice in epoch {epoch}");
+        }
+        folded.extend(moved);
+        folded.retain(|account, ring| account != ring);
+        assert!(folded == self.rings(epoch).iter().collect(), "the feed of epoch {epoch} is wrong");
         Ok(())
     }
 
-    pub fn look_ups_are_right(&self, _: u64) -> Result<(), Forgotten> {
+    /// Panics if a look-up is wrong.
+    pub fn look_ups_are_right(&self, epoch: u64) -> Result<(), Forgotten> {
+        let job = TestSnapshot(&self.run, Epoch(epoch));
+        // Accounts that change next are the likeliest to be shown too soon.
+        let touched = self.expected[epoch as usize..].iter().take(2).flat_map(|it| &it.1);
+        for &account in touched.chain(&self.watched) {
+            let members = self.rings(epoch).members(account);
+            let ring = ready(rings::ring_of(&job, account))?;
+            let right = Ring { id: members[0], size: members.len() as u64 };
+            assert_eq!(ring, right, "ring of {account} at epoch {epoch}");
+
+            let (limit, mut after) = (members.len() / 2 + 1, None);
+            for page in members.chunks(limit).chain([&[][..]]) {
+                let found = ready(rings::members(&job, ring, after, limit))?;
+                assert_eq!(found, page, "members of {} at epoch {epoch}", ring.id);
+                after = page.last().copied();
+            }
+
+            let links = self.links_of(account, epoch);
+            let (limit, mut after) = (links.len() / 2 + 1, None);
+            for page in links.chunks(limit).chain([&[][..]]) {
+                let start = after.map(|far| (account, far));
+                let ends =
+                    ready(rings::links_from(&job, &[account], EndFilter::Live, start, limit))?;
+                let found = Vec::from_iter(ends.into_iter().map(|(_, far, sum)| (far, sum)));
+                assert_eq!(found, page, "links of {account} at epoch {epoch}");
+                after = page.last().map(|link| link.0);
+            }
+        }
         Ok(())
     }
 
-    pub fn lists_are_right(&self, _: u64) -> Result<(), Forgotten> {
-        Ok(())
+    /// Panics if a list, an export or a path is wrong.
+    pub fn lists_are_right(&self, epoch: u64) -> Result<(), Forgotten> {
+        let mut sums = BTreeMap::new();
+        for (&account, ends) in &self.ends {
+            for &(_, far, delta) in ends.iter().filter(|it| it.0 <= epoch) {
+                *sums.entry((account, far)).or_default() += i64::from(delta);
+            }
+        }
+        let touched = self.expected[epoch as usize..].iter().take(2).flat_map(|it| &it.1);
+        let accounts =
+            Vec::from_iter(touched.chain(&self.watched).chain(self.ends.keys()).copied());
+        let model = lists::Model { rings: self.rings(epoch).iter().collect(), sums, accounts };
+        ready(model.check(TestSnapshot(&self.run, Epoch(epoch))))
+    }
+
+    fn links_of(&self, account: u64, epoch: u64) -> Vec<(u64, i64)> {
+        let mut sums = BTreeMap::new();
+        for &(_, far, delta) in
+            self.ends.get(&account).into_iter().flatten().filter(|it| it.0 <= epoch)
+        {
+            *sums.entry(far).or_default() += i64::from(delta);
+        }
+        sums.into_iter().filter(|&(_, sum)| sum > 0).collect()
     }
 
     fn rings(&self, epoch: u64) -> &Rings {
         &self.expected[epoch as usize].0
     }
+}
+
+fn ready<T>(look_up: impl Future<Output = T>) -> T {
+    look_up.now_or_never().expect("a test cluster answers at once")
 }
