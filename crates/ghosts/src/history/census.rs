@@ -1,9 +1,9 @@
 //! The graph's size, for monitoring. It is cheap enough to ask for while the job runs: it reads each
-//! vertex and each tree once, but none of their links.
+//! vertex and each tree once, and only the links of the vertices that have changed since.
 
 use tidewater_dataflow::{AsOf, Scope};
 
-use super::answers::{RingsWanted, largest};
+use super::answers::{EndFilter, RingsWanted, largest};
 use super::past::{Past, Sources};
 
 const CENSUS: &str = "census";
@@ -11,7 +11,7 @@ const CENSUS: &str = "census";
 /// The graph's size.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Census {
-    /// How many links are live. It is approximate while a later epoch is being applied.
+    /// How many links were live.
     pub links: u64,
     /// How many accounts the largest ring had, or 0 if there were no links.
     pub largest_ring: u64,
@@ -25,9 +25,7 @@ pub(super) fn register(sources: &Sources, scope: &Scope) {
 fn count(past: &mut Past, (): ()) -> Option<(u64, u64)> {
     let mut ends = 0;
     for slots in past.pages()? {
-        let graph = past.present()?.0.forest.graph();
-        ends += slots.clone().map(|it| u64::from(graph.at(it).degree())).sum::<u64>();
-        past.spend(slots.len());
+        ends += past.degrees(slots, EndFilter::Live)?.iter().map(|it| u64::from(it.1)).sum::<u64>();
     }
     let (ranks, ()) = largest(past, RingsWanted { sizes: (2, u64::MAX), after: None, count: 1 })?;
     Some((ends, ranks.first().map_or(0, |it| !it.0)))

@@ -4,8 +4,6 @@
 //! finds a number of links that the last of the list must have, a second finds the accounts that could have so many, and
 //! only their shares are added up.
 
-use std::ops::Range;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{AsOf, Scope};
 
@@ -175,34 +173,24 @@ fn each_share(
     mut each: impl FnMut(&Member, u64, u64),
 ) -> Option<()> {
     for page in past.pages()? {
-        let (slots, members) = wanted_in(past, page, &is_wanted)?;
-        let mut counts = vec![(0, 0); members.len()];
-        let ends = past.slot_ends(&slots)?;
-        for &(place, _, sum) in &ends {
-            let (taken, live) = &mut counts[place as usize];
-            (*taken, *live) =
-                (*taken + u64::from(filter.may_take(sum)), *live + u64::from(sum > 0));
-        }
+        let slots = Keys::All(page.clone());
+        let (members, mut degrees) = (past.members(&slots)?, past.degrees(page, filter)?);
         if let EndFilter::Upward = filter {
-            let places = foldhash::HashMap::from_iter(members.iter().map(|it| it.id).zip(0..));
-            for (near, far, sum) in past.with_accounts(&members, ends)? {
-                let (taken, _): &mut (u64, u64) = &mut counts[places[&near] as usize];
-                *taken -= u64::from(sum > 0 && near > far);
+            let ends = past.slot_ends(&slots)?;
+            let mut ends = past.with_accounts(&members, ends)?;
+            ends.retain(|it| it.2 > 0 && it.0 > it.1);
+            ends.sort_unstable();
+            for (member, degree) in members.iter().zip(&mut degrees).filter(|it| it.1.0 > 0) {
+                let downward = &ends[ends.partition_point(|it| it.0 < member.id)..];
+                degree.0 -= downward.partition_point(|it| it.0 == member.id) as u32;
             }
         }
-        members.iter().zip(counts).for_each(|(member, (taken, live))| each(member, taken, live));
+        past.spend(SCATTERED * members.len());
+        for (member, (taken, live)) in members.iter().zip(degrees) {
+            if member.account().is_some() && is_wanted(member) {
+                each(member, taken.into(), live.into());
+            }
+        }
     }
     Some(())
-}
-
-fn wanted_in(
-    past: &mut Past,
-    page: Range<u32>,
-    is_wanted: impl Fn(&Member) -> bool,
-) -> Option<(Keys, Vec<Member>)> {
-    let members = past.members(&Keys::All(page.clone()))?;
-    past.spend(SCATTERED * members.len());
-    let wanted = page.zip(members).filter(|it| it.1.account().is_some() && is_wanted(&it.1));
-    let (slots, members): (Vec<_>, _) = wanted.unzip();
-    Some((Keys::some(slots), members))
 }

@@ -23,7 +23,7 @@ use crate::shard::{SavedShard, Shard};
 
 /// How many entries are read in order before the locks are given up. It is under a millisecond's work, or in tests so
 /// little that every read takes several steps.
-pub const STEP: usize = if cfg!(debug_assertions) { 1 << 7 } else { 1 << 16 };
+pub const STEP: usize = if cfg!(debug_assertions) { 1 << 9 } else { 1 << 16 };
 /// To read one out of order costs about as much as so many.
 pub const SCATTERED: usize = 8;
 
@@ -94,8 +94,7 @@ impl<'a> Past<'a> {
     pub fn spend(&mut self, work: usize) {
         self.work += work;
         if self.work >= STEP {
-            self.work = 0;
-            self.held.take().map(drop).inspect(|()| std::thread::yield_now());
+            (self.work, self.held) = (0, None);
         }
     }
 

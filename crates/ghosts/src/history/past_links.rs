@@ -3,9 +3,13 @@
 //! Links are logged by slot. A slot has none when it is given to another account, so to subtract the later changes is
 //! right whoever has had it since.
 
+use std::ops::Range;
+
 use tidewater_dataflow::Epoch;
 
+use super::answers::EndFilter;
 use super::facts::Member;
+use super::journal::Journal;
 use super::keys::Keys;
 use super::past::{Past, SCATTERED, STEP};
 use super::table::unfold_sign;
@@ -21,6 +25,11 @@ pub type SlotEnd = (u32, Slot, i64);
 /// A moment: an epoch, and how many changes to links it had logged.
 type Mark = (Epoch, usize);
 
+/// The present moment, for a read as of `epoch`.
+fn mark(epoch: Epoch, open: Option<&Journal>) -> Mark {
+    open.map_or((epoch, 0), |it| (it.epoch, it.links.len()))
+}
+
 impl Past<'_> {
     /// Each end that some slots had with a sum other than zero, in no order.
     pub fn slot_ends(&mut self, slots: &Keys) -> Option<Vec<SlotEnd>> {
@@ -29,8 +38,7 @@ impl Past<'_> {
         while place < slots.len() {
             let epoch = self.epoch;
             let ((shard, open), before) = (self.present()?, ends.len() + place);
-            let (graph, mark) =
-                (shard.forest.graph(), open.map_or((epoch, 0), |it| (it.epoch, it.links.len())));
+            let (graph, mark) = (shard.forest.graph(), mark(epoch, open));
             while place < slots.len() && SCATTERED * (ends.len() + place - before) < STEP {
                 (place + 8 < slots.len()).then(|| graph.prefetch_list(slots.at(place + 8), 0));
                 ends.extend(graph.ends(slots.at(place)).map(|(far, sum)| (place as u32, far, sum)));
@@ -58,6 +66,33 @@ impl Past<'_> {
         ends.extend(deltas.into_iter().map(|((place, far), delta)| (place, far, -delta)));
         ends.retain(|it| it.2 != 0);
         Some(ends)
+    }
+
+    /// For each slot of a page: how many ends it had that the filter may take, and how many live ones. It reads only the
+    /// lists of those whose links have changed since, or that have a sum below zero.
+    pub fn degrees(&mut self, page: Range<Slot>, filter: EndFilter) -> Option<Vec<(u32, u32)>> {
+        let (epoch, wants_debts) = (self.epoch, matches!(filter, EndFilter::AndWithSum(_)));
+        let (shard, open) = self.present()?;
+        let vertices = &shard.forest.graph().vertices()[page.start as usize..page.end as usize];
+        let (mut degrees, mut doubted): (Vec<_>, Vec<_>) = vertices
+            .iter()
+            .map(|it| ((it.degree(), it.degree()), wants_debts && it.owes()))
+            .unzip();
+        let mark = mark(epoch, open);
+        self.spend(page.len());
+        self.link_changes(mark, |_, ends, _| {
+            for slot in ends.into_iter().filter(|it| page.contains(it)) {
+                doubted[(slot - page.start) as usize] = true;
+            }
+        })?;
+        let slots = Keys::some(page.clone().zip(doubted).filter(|it| it.1).map(|it| it.0));
+        slots.iter().for_each(|it| degrees[(it - page.start) as usize] = (0, 0));
+        for (place, _, sum) in self.slot_ends(&slots)? {
+            let (taken, live) = &mut degrees[(slots.at(place as usize) - page.start) as usize];
+            (*taken, *live) =
+                (*taken + u32::from(filter.may_take(sum)), *live + u32::from(sum > 0));
+        }
+        Some(degrees)
     }
 
     /// The slots of those `accounts` that had one here, and what each held.
