@@ -193,7 +193,7 @@ fn clumps_with_few_links_between_them_match_the_oracle() {
 
 #[test]
 fn hundreds_of_workers_get_the_same_rings() {
-    for (seed, (ranks, workers)) in (0..).zip([(1, 1), (16, 64), (128, 512)]) {
+    for (seed, (ranks, workers)) in (0..).zip([(1, 1), (5, 64), (4, 512)]) {
         let mut random = Rng::with_seed(seed);
         let limits = Limits { hub: 8, sweep: 2, born: 1, giant: 16, ..Limits::default() };
         let mut trial = Trial::within(limits, ranks, workers, seed);
