@@ -29,6 +29,8 @@ mod change;
 
 mod dataflow;
 
+mod degrees;
+
 mod directory;
 
 mod fetch;
@@ -65,18 +67,27 @@ mod phase;
 
 mod port;
 
+mod present;
+
 mod route;
 
 mod shard;
 
 mod solve;
 
+mod solved;
+
+mod stage;
+
 mod table;
 
 mod top;
 
+mod trail;
+
 pub use change::{Change, LINKS, mix};
 pub use dataflow::{dataflow, dataflow_within};
+pub use degrees::Degree;
 pub use history::answers::EndFilter;
 pub use history::census::{Census, census};
 pub use history::hubs::most_ends;
@@ -90,3 +101,6 @@ pub use limits::Limits;
 pub use look_up::{Feed, Ring};
 pub use message::Routed;
 pub use parts::Settled;
+pub use present::{Applied, Present};
+pub use stage::{Reading, Stage};
+pub use trail::Trail;

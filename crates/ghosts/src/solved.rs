@@ -1,0 +1,236 @@
+//! What the stage after solving reads of an epoch's [parts](crate::parts).
+//!
+//! A flagged giant needs its smallest accounts in every epoch, and must not be read whole for that. So a worker caches
+//! a *list* for it: each account of that ring, at home here, up to some id. An account can enter a list only by being
+//! in a part that has come from another ring, or in a slot that the journal names.
+
+use std::collections::BTreeMap;
+
+use tidewater_dataflow::Epoch;
+
+use crate::history::Journal;
+use crate::ids::{SegmentId, Slot};
+use crate::look_up::Ring;
+use crate::parts::{Parts, Settled};
+use crate::shard::Shard;
+use crate::trail::ring_at_home;
+
+/// Fewer accounts are read whole each time. In tests nearly all get a list.
+const LISTED_FROM: usize = if cfg!(debug_assertions) { 3 } else { 4096 };
+/// A list is dropped if it is not read for so many epochs.
+const KEPT_EPOCHS: u64 = 16;
+
+#[derive(Default)]
+pub struct Solved {
+    epoch: Epoch,
+    parts: Option<Parts>,
+    /// The parts of accounts that have moved here and then lost their links, so that they have no slot.
+    slotless: Option<BTreeMap<u64, SegmentId>>,
+    /// By the ring's name.
+    lists: BTreeMap<u64, List>,
+}
+
+struct List {
+    /// In ascending order.
+    members: Vec<(u64, Slot)>,
+    complete_to: u64,
+    /// It is cut short if it grows beyond this.
+    room: usize,
+    read_in: Epoch,
+}
+
+/// At most so many accounts, and none above that one.
+type Wanted = (usize, u64);
+
+fn with_id(slot: Slot, shard: &Shard) -> (u64, Slot) {
+    (shard.forest.graph().at(slot).id, slot)
+}
+
+fn keep_smallest(ids: &mut Vec<u64>, count: usize) {
+    if ids.len() > count {
+        ids.select_nth_unstable(count);
+        ids.truncate(count);
+    }
+    ids.sort_unstable();
+}
+
+impl List {
+    fn of(slots: &[Slot], count: usize, epoch: Epoch, shard: &Shard) -> Self {
+        let members = slots.iter().map(|&it| with_id(it, shard)).collect();
+        let mut list = Self { members, complete_to: u64::MAX, room: 4 * count, read_in: epoch };
+        list.tidy();
+        list
+    }
+
+    fn tidy(&mut self) {
+        if self.members.len() > self.room {
+            self.complete_to = self.members.select_nth_unstable(self.room / 2).1.0;
+            self.members.retain(|it| it.0 <= self.complete_to);
+            self.members.shrink_to_fit();
+        }
+        self.members.sort();
+        self.members.dedup();
+    }
+
+    /// The smallest that it `accepts`, unless some that are wanted may lie beyond the list.
+    fn read(&self, (count, most): Wanted, accepts: impl Fn(Slot) -> bool) -> Option<Vec<u64>> {
+        let small = self.members.iter().take_while(|it| it.0 <= most);
+        let found = Vec::from_iter(small.filter(|it| accepts(it.1)).take(count).map(|it| it.0));
+        (most <= self.complete_to || found.len() == count).then_some(found)
+    }
+}
+
+impl Solved {
+    /// Returns the epoch's parts.
+    pub fn begin(&mut self, epoch: Epoch, journal: &Journal, shard: &Shard) -> Vec<Settled> {
+        let has_followed = self.epoch.next() == epoch && journal.has_a_past();
+        self.lists.retain(|_, it| has_followed && epoch.0 - it.read_in.0 <= KEPT_EPOCHS);
+        (self.epoch, self.slotless, self.parts) = (epoch, None, None);
+        self.parts = Some(Parts::new(journal, shard));
+        self.follow(journal, shard);
+        let mut settled = self.parts().settled().to_vec();
+        for part in &mut settled {
+            if part.accounts == 1 && self.parts().is_rest_of_giant(part.segment) {
+                part.least = self.members(part.segment, shard)[0];
+            }
+        }
+        settled
+    }
+
+    /// Frees the parts, once their epoch is over.
+    pub fn end(&mut self) {
+        (self.parts, self.slotless) = (None, None);
+    }
+
+    fn parts(&self) -> &Parts {
+        self.parts.as_ref().expect("the parts are taken first")
+    }
+
+    fn slots(&self, id: SegmentId, shard: &Shard) -> Vec<Slot> {
+        let mut slots = Vec::new();
+        self.parts().members(shard, id, &mut slots);
+        slots
+    }
+
+    /// Makes the lists true of this epoch.
+    fn follow(&mut self, journal: &Journal, shard: &Shard) {
+        let Some(bound) = self.lists.values().map(|it| it.complete_to).max() else { return };
+        let has_joined = |it: &&Settled| {
+            self.lists.get(&it.ring.id).is_some_and(|list| it.least <= list.complete_to)
+                && it.old.is_none_or(|old| old.id != it.ring.id)
+        };
+        let joined = self.parts().settled().iter().filter(has_joined);
+        let joined = Vec::from_iter(joined.flat_map(|it| self.slots(it.segment, shard)));
+        let candidates = joined.into_iter().chain(journal.changed_slots());
+        for (id, slot) in candidates.map(|it| with_id(it, shard)).filter(|it| it.0 <= bound) {
+            if let Some(list) = ring_at_home(slot, shard).and_then(|it| self.lists.get_mut(&it)) {
+                list.members.extend((id <= list.complete_to).then_some((id, slot)));
+            }
+        }
+        for (&ring, list) in &mut self.lists {
+            list.members.retain(|&it| {
+                with_id(it.1, shard) == it && ring_at_home(it.1, shard) == Some(ring)
+            });
+            list.tidy();
+        }
+    }
+
+    pub fn part_of(&mut self, account: u64, shard: &Shard) -> Result<SegmentId, Ring> {
+        let parts = self.parts.as_ref().expect("the parts are taken first");
+        if let Some(slot) = shard.slot_of(account) {
+            return parts.of_slot(shard, slot).ok_or_else(|| shard.ring_of(slot));
+        }
+        let slotless = self.slotless.get_or_insert_with(|| {
+            let lone = parts.settled().iter().filter(|it| it.ring.size == 1);
+            lone.map(|it| (it.least, it.segment)).collect()
+        });
+        slotless.get(&account).copied().ok_or(Ring { id: account, size: 1 })
+    }
+
+    pub fn members(&self, id: SegmentId, shard: &Shard) -> Vec<u64> {
+        self.slots(id, shard).into_iter().map(|it| with_id(it, shard).0).collect()
+    }
+
+    pub fn smallest<'s>(
+        &mut self,
+        parts: impl IntoIterator<Item = &'s Settled>,
+        (count, mut most): Wanted,
+        shard: &Shard,
+    ) -> Vec<u64> {
+        let mut parts = Vec::from_iter(parts.into_iter().filter(|it| it.least <= most));
+        parts.sort_unstable_by_key(|it| it.least);
+        let mut found = Vec::new();
+        for part in parts {
+            if part.least > most {
+                break;
+            } else if part.accounts == 1 {
+                found.push(part.least);
+            } else {
+                found.extend(self.smallest_of(part, (count, most), shard));
+            }
+            if found.len() >= 2 * count {
+                most = *found.select_nth_unstable(count - 1).1;
+                found.truncate(count);
+            }
+        }
+        keep_smallest(&mut found, count);
+        found
+    }
+
+    /// They are in no order, and may be more than are wanted.
+    fn smallest_of(&mut self, part: &Settled, wanted: Wanted, shard: &Shard) -> Vec<u64> {
+        let Settled { segment, old, ring, accounts, .. } = *part;
+        let is_large = accounts >= LISTED_FROM as u64;
+        if is_large && let Some(found) = self.read(ring, Some(segment), wanted, shard) {
+            return found;
+        }
+        // A ring that has kept its name and changed its size has no rest, so its parts are all of it.
+        if is_large && old.is_some_and(|old| old.id == ring.id && old != ring) {
+            let parts = self.parts().settled().iter().filter(|it| it.ring == ring);
+            let slots = Vec::from_iter(parts.flat_map(|it| self.slots(it.segment, shard)));
+            self.lists.insert(ring.id, List::of(&slots, wanted.0, self.epoch, shard));
+            if let Some(found) = self.read(ring, Some(segment), wanted, shard) {
+                return found;
+            }
+        }
+        let mut members = self.members(segment, shard);
+        members.retain(|&it| it <= wanted.1);
+        members
+    }
+
+    /// The smallest of a ring that are in this `part`, or in none, if its list can tell.
+    fn read(
+        &mut self,
+        ring: Ring,
+        part: Option<SegmentId>,
+        wanted: Wanted,
+        shard: &Shard,
+    ) -> Option<Vec<u64>> {
+        let (list, parts) = (self.lists.get_mut(&ring.id)?, self.parts.as_ref()?);
+        list.read_in = self.epoch;
+        list.read(wanted, |slot| parts.of_slot(shard, slot) == part)
+    }
+
+    /// `all` finds the slots of all the ring's accounts that are at home here.
+    pub fn smallest_of_rest(
+        &mut self,
+        ring: Ring,
+        count: usize,
+        shard: &Shard,
+        all: impl FnOnce() -> Vec<Slot>,
+    ) -> Vec<u64> {
+        if count == 0 {
+            return Vec::new();
+        }
+        self.read(ring, None, (count, u64::MAX), shard).unwrap_or_else(|| {
+            let slots = all();
+            if slots.len() >= LISTED_FROM {
+                self.lists.insert(ring.id, List::of(&slots, count, self.epoch, shard));
+            }
+            let rest = slots.into_iter().filter(|&it| self.parts().of_slot(shard, it).is_none());
+            let mut found = Vec::from_iter(rest.map(|it| with_id(it, shard).0));
+            keep_smallest(&mut found, count);
+            found
+        })
+    }
+}

@@ -1,0 +1,123 @@
+//! Finds the workers that have accounts of a ring, once an epoch is solved.
+//!
+//! ```text
+//!  the owner of its name ─▶ that account's home ─┬─ a ring that is whole there
+//!                                                ├─▶ the top ─▶ the workers of its labels
+//!                                                └─▶ every worker, for a ring as large as a worker
+//! ```
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_dataflow::{Router, WorkerId};
+
+use crate::forest::Tier;
+use crate::ids::{Home, Label, Slot, TOP, worker};
+use crate::look_up::Ring;
+use crate::message::Routed;
+use crate::phase::Context;
+use crate::shard::Shard;
+
+/// For a giant of one in so many of a worker's slots, scans on all workers are quicker than a search at the top.
+const SCANNED_ONE_IN: u64 = 8;
+
+/// A step on the way to a ring's accounts.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Trail {
+    to: Home,
+    step: Step,
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+enum Step {
+    Name,
+    Top(Label),
+    Labels(Box<[Label]>),
+    Scan,
+}
+
+/// Where a ring's accounts are on one worker.
+pub enum End {
+    Trees(Vec<(Tier, u32)>),
+    Anywhere,
+}
+
+impl Routed for Trail {
+    fn worker(&self, _: &Router) -> WorkerId {
+        worker(self.to)
+    }
+}
+
+impl Trail {
+    pub(crate) fn to_home(to: Home) -> Self {
+        Self { to, step: Step::Name }
+    }
+
+    pub(crate) fn follow(
+        self,
+        ring: Ring,
+        cx: &Context,
+        mut onward: impl FnMut(Self),
+    ) -> Option<End> {
+        let (shard, forest, workers) = (&cx.shard, &cx.shard.forest, cx.router.workers());
+        match self.step {
+            Step::Name => {
+                let slot = shard.slot_of(ring.id).expect("the account has links");
+                let (tier, tree) = forest.ring_tree(forest.graph().at(slot).tree);
+                let whole = forest.tree(tier, tree);
+                let large =
+                    (forest.graph().len() as u64 / SCANNED_ONE_IN).max(cx.limits.giant.into());
+                if ring.size >= large {
+                    (0..workers).for_each(|to| onward(Self { to: to as Home, step: Step::Scan }));
+                } else if u64::from(whole.homes) == ring.size {
+                    return Some(End::Trees(vec![(tier, tree)]));
+                } else {
+                    onward(Self { to: TOP, step: Step::Top(whole.label) });
+                }
+                None
+            }
+            Step::Top(label) => {
+                let mut labels = Vec::new();
+                cx.top
+                    .as_ref()
+                    .expect("it was sent there")
+                    .labels_with(label, |it| labels.push(it));
+                labels.sort_unstable_by_key(|it| it % workers);
+                for some in labels.chunk_by(|a, b| a % workers == b % workers) {
+                    onward(Self {
+                        to: (some[0] % workers) as Home,
+                        step: Step::Labels(some.into()),
+                    });
+                }
+                None
+            }
+            Step::Labels(labels) => {
+                let trees = labels.iter().filter_map(|&it| shard.tree_of_port(shard.port_of(it)));
+                // A tree with seams is found by the label of its upper tree.
+                Some(End::Trees(trees.filter(|it| forest.tree(it.0, it.1).upper == 0).collect()))
+            }
+            Step::Scan => Some(End::Anywhere),
+        }
+    }
+}
+
+impl End {
+    /// Those of the ring's accounts that are at home here.
+    pub fn slots(self, ring: Ring, shard: &Shard) -> Vec<Slot> {
+        let (graph, mut slots) = (shard.forest.graph(), Vec::new());
+        let Self::Trees(trees) = self else {
+            let all = 1..graph.len() as Slot;
+            return all.filter(|&it| ring_at_home(it, shard) == Some(ring.id)).collect();
+        };
+        let mut members = Vec::new();
+        for (tier, tree) in trees {
+            shard.forest.ring_members(tier, tree, &mut members);
+            slots.extend(members.iter().filter(|&&it| graph.at(it).home().is_none()));
+        }
+        slots
+    }
+}
+
+/// The name of a slot's ring, if it is in a tree and its account is at home here.
+pub fn ring_at_home(slot: Slot, shard: &Shard) -> Option<u64> {
+    let vertex = shard.forest.graph().at(slot);
+    (vertex.home().is_none() && vertex.tree != 0).then(|| shard.ring_of(slot).id)
+}
