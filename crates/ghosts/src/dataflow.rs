@@ -17,14 +17,17 @@
 use std::collections::BTreeMap;
 use std::mem::take;
 
-use tidewater_dataflow::{Epoch, Limit, Scope, Watch};
+use tidewater_dataflow::{Epoch, Limit, Retention, Scope, Stream, Watch};
 
-use crate::agenda::{APPLY, Agenda, LOAD, OPEN, REPAIR_AFTER_LOAD, SOLVE};
+use crate::agenda::{
+    APPLY, Agenda, CORRECT, LOAD, OPEN, REPAIR_AFTER_LOAD, SOLVE, STAGE_AFTER, STAGE_BEFORE, later,
+};
 use crate::apply::Apply;
 use crate::balance::Balance;
 use crate::change::{Change, LINKS};
 use crate::forest::Bounds;
 use crate::history::{self, SavedHistory};
+use crate::host::Host;
 use crate::ids::{Home, TOP, worker};
 use crate::limits::Limits;
 use crate::load::Load;
@@ -34,6 +37,7 @@ use crate::phase::{Context, Phase};
 use crate::port::{Port, Run, enter};
 use crate::shard::SavedShard;
 use crate::solve::Solve;
+use crate::stage::{NoStage, ROUNDS, Stage, WithRows};
 use crate::top::{SavedTop, Top};
 
 /// Builds one worker's copy of the job.
@@ -43,7 +47,18 @@ pub fn dataflow(scope: &Scope) {
 
 /// Like [`dataflow`], with other thresholds.
 pub fn dataflow_within(scope: &Scope, limits: Limits) {
-    let changes = scope.input::<Change>(LINKS);
+    let changes = scope.input(LINKS);
+    dataflow_with_stages(scope, limits, changes, |_| ((NoStage, None), (NoStage, None)));
+}
+
+/// Like [`dataflow_within`], on these changes, and with one stage before solving and one after it.
+/// `stages` is given the retention of look-ups, so that theirs are kept for as long.
+pub fn dataflow_with_stages<Before: Stage, After: Stage>(
+    scope: &Scope,
+    limits: Limits,
+    changes: Stream<Change>,
+    stages: impl FnOnce(&Retention) -> (WithRows<Before>, WithRows<After>),
+) {
     let (id, router) = (scope.worker(), scope.router());
     let (shard, history) = (SavedShard::new(scope, &limits), SavedHistory::new(scope, limits));
     history::register(scope, shard.clone(), history.clone());
@@ -65,6 +80,9 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
     let mut rows = Port::new(&mut operator, &hops, Watch::Depth(2));
     let mut loads = Port::new(&mut operator, &hops, Watch::Nothing);
     let mut parcels = Port::new(&mut operator, &hops, Watch::Nothing);
+    let (before, after) = stages(history.look_ups());
+    let mut before = Host::new(before, STAGE_BEFORE, &mut operator, loops);
+    let mut after = Host::new(after, STAGE_AFTER, &mut operator, loops);
 
     let (mut open, mut apply, mut solve) = (Open::default(), Apply::default(), Solve::default());
     let mut balance = Balance::new(id.0 as Home, router.workers(), &limits);
@@ -77,8 +95,11 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
         for (capability, batch) in &mut changes {
             input.entry(agenda.book(capability).epoch).or_default().extend(batch);
         }
-        let arrived =
-            rows.accept(&mut agenda) + loads.accept(&mut agenda) + parcels.accept(&mut agenda);
+        let arrived = rows.accept(&mut agenda)
+            + loads.accept(&mut agenda)
+            + parcels.accept(&mut agenda)
+            + before.accept(&mut agenda, |it| it.is_due(&rows.input.frontier()))
+            + after.accept(&mut agenda, |it| it.is_due(&rows.input.frontier()));
         let Some((turn, capability)) = agenda.take_due(&rows.input.frontier()) else { return };
 
         let cx = &mut Context {
@@ -103,6 +124,8 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
                     let load = Load::new(limits, secret, cx.shard.directory.len());
                     apply.loading = Some(Loading::new(load));
                     solve.open(cx);
+                    before.begin_epoch(&mut run, cx);
+                    after.begin_epoch(&mut run, cx);
                 }
                 run.of(&mut open, &mut rows, cx);
                 apply.leaving.extend(open.take_leaving());
@@ -112,7 +135,9 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
             }
             APPLY => {
                 apply.changes.extend(input.remove(&cx.epoch).unwrap_or_default());
+                apply.corrections.extend(before.work_ahead(&mut run, cx));
                 run.of(&mut apply, &mut rows, cx);
+                before.tell_of_changes(cx);
                 let loading = apply.loading.as_mut().expect("the epoch has opened");
                 run.of(loading, &mut loads, cx);
                 rows.output.send(&run.capability, take(&mut loading.rows));
@@ -135,6 +160,20 @@ pub fn dataflow_within(scope: &Scope, limits: Limits) {
             REPAIR_AFTER_LOAD => {
                 (apply.loading, apply.defers_repairs, has_booked_repair) = (None, false, false);
                 run.of(&mut apply, &mut rows, cx);
+            }
+            STAGE_BEFORE => {
+                apply.corrections.extend(before.run(&mut run, cx));
+                if !apply.corrections.is_empty() {
+                    run.agenda.book(later(&run.capability, CORRECT, ROUNDS - turn.round));
+                }
+                return;
+            }
+            CORRECT => {
+                apply.loading = None;
+                run.of(&mut apply, &mut rows, cx);
+            }
+            STAGE_AFTER => {
+                return assert!(after.run(&mut run, cx).is_empty(), "the epoch has been solved");
             }
             _ => solve.is_final = true,
         }

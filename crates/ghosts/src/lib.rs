@@ -41,6 +41,8 @@ mod graph;
 
 mod history;
 
+mod host;
+
 mod hubs;
 
 mod id_pair;
@@ -86,7 +88,7 @@ mod top;
 mod trail;
 
 pub use change::{Change, LINKS, mix};
-pub use dataflow::{dataflow, dataflow_within};
+pub use dataflow::{dataflow, dataflow_with_stages, dataflow_within};
 pub use degrees::Degree;
 pub use history::answers::EndFilter;
 pub use history::census::{Census, census};

@@ -35,12 +35,8 @@ pub struct Memory {
     solved: Solved,
 }
 
-/// What is to be added to a pair's sum.
-#[derive(Clone, Copy)]
-pub struct Correction {
-    pub pair: (u64, u64),
-    pub delta: i64,
-}
+/// A pair, and what is to be added to its sum.
+pub type Correction = ((u64, u64), i64);
 
 /// What an epoch's changes have so far done on one worker.
 #[derive(Clone, Copy, Default)]
@@ -238,7 +234,7 @@ impl<'a, 'c> Present<'a, 'c> {
     /// that. Ahead of the close it is done at once.
     pub fn correct(&mut self, pair: (u64, u64), old: i64, new: i64) {
         if new != old {
-            self.memory.corrections.push(Correction { pair, delta: new - old });
+            self.memory.corrections.push((pair, new - old));
         }
     }
 
