@@ -11,6 +11,9 @@ pub(crate) const FORMING_POLL: Duration = Duration::from_millis(50);
 /// How often a job change or an upgrade is asked about. No epoch is computed until it ends.
 pub(crate) const HANDOVER_POLL: Duration = Duration::from_millis(100);
 
+/// How long an upgrade waits for an epoch to try the new build on, beyond the timer's. A recovery may take as long.
+pub(crate) const NEXT_EPOCH_SLACK: Duration = Duration::from_secs(30);
+
 /// How often a change of size is asked about. It copies every blob, so it takes seconds at least.
 pub(crate) const RESIZE_POLL: Duration = Duration::from_millis(500);
 

@@ -5,8 +5,9 @@
 
 use std::fmt;
 use std::path::{Path, PathBuf};
+use std::time::Instant;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use tidewater_server::{
@@ -15,7 +16,7 @@ use tidewater_server::{
 
 use crate::client::Client;
 use crate::comparison::SameAs;
-use crate::timing::HANDOVER_POLL;
+use crate::timing::{HANDOVER_POLL, NEXT_EPOCH_SLACK};
 use crate::{Job, Target, TestCluster};
 
 #[derive(clap::Args)]
@@ -82,6 +83,7 @@ struct Builds {
     fenced_epoch: Option<u64>,
     job_failure: Option<serde::de::IgnoredAny>,
     fence_reason: Option<String>,
+    upgrade_undone: Option<String>,
     /// Builds of format 15 do not say.
     disk_format: Option<u32>,
     rollout: Option<Rollout>,
@@ -212,28 +214,26 @@ impl Handover {
             keep_history(&client, "").await?;
             resume(&client, &mut report).await?;
         }
-        let mut builds = match ask(&client, "/v1/build", &request, &mut report).await {
-            Err(why)
-                if same_as.is_some()
-                    && why.to_string().contains(&BuildObjection::NothingToCompare.to_string()) =>
-            {
+        // A checkpoint can cover every finished epoch for a moment. Unless the job has halted, the timer cures that.
+        let patience = config.epoch_every.0.filter(|_| running.job_failure.is_none());
+        let deadline = patience.map(|it| Instant::now() + 2 * it + NEXT_EPOCH_SLACK);
+        let builds = loop {
+            let outcome = hand_over(&client, &ours, &mut request, &mut report).await;
+            let nothing = BuildObjection::NothingToCompare.to_string();
+            if !outcome.as_ref().is_err_and(|why| why.to_string().contains(&nothing)) {
+                break outcome?;
+            } else if same_as.is_some() && equal_answers {
                 (equal_answers, request["equal_answers"]) = (false, false.into());
                 if is_changing {
                     keep_history(&client, kept).await?;
                 }
-                ask(&client, "/v1/build", &request, &mut report).await?
+            } else if deadline.is_some_and(|it| Instant::now() < it) {
+                report("the old build must finish an epoch that no checkpoint covers".into());
+                tokio::time::sleep(HANDOVER_POLL).await;
+            } else {
+                break outcome?;
             }
-            builds => builds?,
         };
-        while builds.build != ours {
-            ensure!(
-                builds.next_build.as_ref() == Some(&ours),
-                "this node knows of no handover to build {ours}; see `status`, and ask again"
-            );
-            report(builds.fence_reason.unwrap_or_default());
-            tokio::time::sleep(HANDOVER_POLL).await;
-            builds = client.get_json("/v1/build").await?;
-        }
         // By now it is the new build's, whenever it closes. To do so again is harmless.
         let first = builds.first_epoch();
         if self.close {
@@ -266,6 +266,33 @@ impl Resume {
         tell(self.json, &json!({ "done": true, "build": build }), &words);
         Ok(())
     }
+}
+
+/// Asks for a handover to the build `ours`, and waits until that is the cluster's.
+async fn hand_over(
+    client: &Client,
+    ours: &str,
+    request: &mut serde_json::Value,
+    mut report: impl FnMut(String),
+) -> Result<Builds> {
+    let mut builds = ask(client, "/v1/build", request, &mut report).await?;
+    // The cluster has counted this request, and would take another with the same count for a late one.
+    if let Some(resumes) = request["resumes"].as_u64() {
+        request["resumes"] = (resumes + 1).into();
+    }
+    while builds.build != ours {
+        if let Some(why) = builds.upgrade_undone.filter(|_| builds.next_build.is_none()) {
+            bail!("the upgrade was undone: {why}");
+        }
+        ensure!(
+            builds.next_build.as_deref() == Some(ours),
+            "this node knows of no handover to build {ours}; see `status`, and ask again"
+        );
+        report(builds.fence_reason.unwrap_or_default());
+        tokio::time::sleep(HANDOVER_POLL).await;
+        builds = client.get_json("/v1/build").await?;
+    }
+    Ok(builds)
 }
 
 async fn resume(client: &Client, report: impl FnMut(String)) -> Result<Builds> {

@@ -203,6 +203,21 @@ fn an_upgrade_cannot_pass_on_no_epochs() {
     assert!(!upgrade.succeeds() && upgrade.output().contains("no digest to match"));
 }
 
+#[test]
+fn an_upgrade_just_after_a_checkpoint_waits_for_the_timer_to_close_an_epoch() {
+    let site = Site::new();
+    let _nodes = site.change_job_after_one_epoch(Doubled, First);
+    site.wait_until_ready();
+    // Only the command reads this, so the test can play the timer.
+    let settings = site.dir().join("c/cluster.toml");
+    let timed = std::fs::read_to_string(&settings).unwrap().replace("\"manual\"", "\"1s\"");
+    std::fs::write(settings, timed).unwrap();
+    let mut upgrade = site.spawn(Mended, "upgrade c");
+    wait_until("it waits", || upgrade.output().contains("no checkpoint covers"));
+    site.pay(1, 7);
+    assert!(upgrade.succeeds(), "{}", upgrade.output());
+}
+
 /// The reply once the node has one that is final.
 fn settled(site: &Site, path: &str) -> (u16, String) {
     let mut reply = (0, String::new());
