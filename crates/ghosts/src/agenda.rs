@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 use tidewater_dataflow::{Antichain, Capability, Epoch, Time};
 
 /// The phases, as iterations of the outermost loop. One in which nobody has anything to do costs no time.
-pub const OPEN: u32 = 0;
-pub const APPLY: u32 = 1;
+pub const CONVERT: u32 = 0;
+pub const OPEN: u32 = 1;
+pub const APPLY: u32 = 2;
 pub const LOAD: u32 = APPLY + 1;
 pub const REPAIR_AFTER_LOAD: u32 = APPLY + 2;
 pub const STAGE_BEFORE: u32 = APPLY + 3;
@@ -31,6 +32,8 @@ pub struct Agenda {
     begun: Option<Turn>,
     /// The next round, for as long as the phase expects to need it.
     pub if_needed: Option<Capability>,
+    /// Whether [`CONVERT`] has anything to do. Otherwise an epoch opens without waiting to hear that it is over.
+    pub is_converting: bool,
 }
 
 impl Agenda {
@@ -50,7 +53,11 @@ impl Agenda {
         if let Some(capability) = self.if_needed.take_if(|it| Turn::of(it).is_due(frontier)) {
             self.book(capability);
         }
-        self.turns.first_entry().filter(|it| it.key().is_due(frontier)).map(|it| it.remove_entry())
+        let is_due = |turn: Turn| match (turn.phase, turn.round, self.is_converting) {
+            (OPEN, 0, false) => Turn { phase: CONVERT, ..turn }.is_due(frontier),
+            _ => turn.is_due(frontier),
+        };
+        self.turns.first_entry().filter(|it| is_due(*it.key())).map(|it| it.remove_entry())
     }
 
     /// Notes that a turn is being taken, and returns the last that was.

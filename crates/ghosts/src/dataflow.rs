@@ -20,11 +20,13 @@ use std::mem::take;
 use tidewater_dataflow::{Epoch, Limit, Retention, Scope, Stream, Watch};
 
 use crate::agenda::{
-    APPLY, Agenda, CORRECT, LOAD, OPEN, REPAIR_AFTER_LOAD, SOLVE, STAGE_AFTER, STAGE_BEFORE, later,
+    APPLY, Agenda, CONVERT, CORRECT, LOAD, OPEN, REPAIR_AFTER_LOAD, SOLVE, STAGE_AFTER,
+    STAGE_BEFORE, Turn, later,
 };
 use crate::apply::Apply;
 use crate::balance::Balance;
 use crate::change::{Change, LINKS};
+use crate::convert::Conversion;
 use crate::forest::Bounds;
 use crate::history::{self, SavedHistory};
 use crate::host::Host;
@@ -71,7 +73,7 @@ pub fn dataflow_with_stages<Before: Stage, After: Stage>(
     let loops = [&phases, &rounds, &hops];
     let changes = enter(&changes, loops, APPLY);
     let calls =
-        enter(&scope.epoch_starts(), loops, OPEN).concat(&enter(&scope.epochs(), loops, SOLVE));
+        enter(&scope.epoch_starts(), loops, CONVERT).concat(&enter(&scope.epochs(), loops, SOLVE));
 
     let mut operator = hops.operator("rings");
     let mut calls = operator.input(&calls, Watch::Nothing);
@@ -83,6 +85,7 @@ pub fn dataflow_with_stages<Before: Stage, After: Stage>(
     let (before, after) = stages(history.look_ups());
     let mut before = Host::new(before, STAGE_BEFORE, &mut operator, loops);
     let mut after = Host::new(after, STAGE_AFTER, &mut operator, loops);
+    let mut conversion = Conversion::new(scope, &mut operator, &hops);
 
     let (mut open, mut apply, mut solve) = (Open::default(), Apply::default(), Solve::default());
     let mut balance = Balance::new(id.0 as Home, router.workers(), &limits);
@@ -91,13 +94,19 @@ pub fn dataflow_with_stages<Before: Stage, After: Stage>(
     let mut has_booked_repair = false;
     let mut input = BTreeMap::<Epoch, Vec<Change>>::new();
     operator.build(move |step| {
-        calls.by_ref().for_each(|(capability, _)| _ = agenda.book(capability));
+        for (capability, _) in &mut calls {
+            match Turn::of(&capability).phase {
+                CONVERT => conversion.book_start(capability, &mut agenda),
+                _ => _ = agenda.book(capability),
+            }
+        }
         for (capability, batch) in &mut changes {
             input.entry(agenda.book(capability).epoch).or_default().extend(batch);
         }
         let arrived = rows.accept(&mut agenda)
             + loads.accept(&mut agenda)
             + parcels.accept(&mut agenda)
+            + conversion.port.accept(&mut agenda)
             + before.accept(&mut agenda, |it| it.is_due(&rows.input.frontier()))
             + after.accept(&mut agenda, |it| it.is_due(&rows.input.frontier()));
         let Some((turn, capability)) = agenda.take_due(&rows.input.frontier()) else { return };
@@ -116,9 +125,12 @@ pub fn dataflow_with_stages<Before: Stage, After: Stage>(
         let is_first = agenda.begin(turn) != Some(turn);
         let mut run = Run { turn, capability, is_first, arrived, agenda: &mut agenda, step };
         match turn.phase {
+            CONVERT => return conversion.run(run, (&mut rows, &mut parcels), cx),
             OPEN => {
                 if is_first {
-                    cx.history.begin_epoch(cx.epoch, &cx.shard);
+                    if !conversion.open(cx.epoch) {
+                        cx.history.begin_epoch(cx.epoch, &cx.shard);
+                    }
                     cx.balance.begin_epoch(cx.epoch.0);
                     (apply, solve) = Default::default();
                     let load = Load::new(limits, secret, cx.shard.directory.len());

@@ -27,6 +27,8 @@ mod balance;
 
 mod change;
 
+mod convert;
+
 mod dataflow;
 
 mod degrees;

@@ -4,4 +4,5 @@ mod any_graph;
 mod cases;
 mod census;
 mod every_shape;
+mod released;
 mod trial;
