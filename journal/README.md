@@ -146,6 +146,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [alerts](alerts.md) | A stage after solving stores each epoch's alerts, which costs 20 to 35 ms an epoch with 100,000 flags. |
 | [beside-peers](beside-peers.md) | Time every contender with one script, on one file and the same cores, and compare every digest. |
 | [changes-beside-compaction](changes-beside-compaction.md) | An epoch's changes no longer wait for its moves, and moves cost less. They are no fewer, because no rule that we tried made fewer moves pay. |
+| [converting-segments](converting-segments.md) | A frozen crate decodes the released blocks, and the job sends their links to the shards before the next epoch opens. |
 | [cost-of-a-change](cost-of-a-change.md) | Keep the huge pages, handle an open epoch's messages in instalments, and prefetch in bursts. |
 | [deputies](deputies.md) | Have 64 workers hold back one account's flood of changes, so that its owner handles only the first few. |
 | [fast-rings](fast-rings.md) | Keep small rings whole in one place, and large ones as ranked trees under a handle. |
@@ -161,6 +162,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [loading-by-sorting](loading-by-sorting.md) | Collect a load's ends at their owners, cut it into segments by sending addresses, and move each vertex once. |
 | [no-added-rounds](no-added-rounds.md) | The labeller finds the components that samples have left open, and deputies route a flood without spreading it. |
 | [outliers](outliers.md) | Let labels show which segments would have to search, and have those probe all their links at once. |
+| [placing-a-load](placing-a-load.md) | A load holds its rows back, chooses every new account's home by a search among the owners, and then sends the rows on their usual way. |
 | [probing-ahead](probing-ahead.md) | Send probes while changes are applied, drop the compaction at the cut-off, and keep the coordinator's input small. |
 | [ranks](ranks.md) | Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan. |
 | [reads-and-history](reads-and-history.md) | Reads undo only what has changed since their epoch, and each worker keeps the history that fits in its share of the bytes. |
@@ -230,5 +232,6 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [unseen-workloads](unseen-workloads.md) | Try 31 workloads that the job was not tuned on. Chains were fixed; a lost anchor is still slow. |
 | [weakened-tests](weakened-tests.md) | A second reader checks each test that a change has altered, and restores any that has become weaker. |
 | [what-a-cluster-needs](what-a-cluster-needs.md) | Sweep the stories of slow disks and poor links, and state where promise 5 stops holding. |
+| [where-the-time-goes](where-the-time-goes.md) | One table for each run at full size: the time beside its limit, the long tail, and the waits. |
 | [workload](workload.md) | Make every epoch a pure function of the seed, and check it by halving time. |
 | [worst-recovery](worst-recovery.md) | Time two faults at their worst moments. |

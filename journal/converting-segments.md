@@ -1,0 +1,37 @@
+# Converting the state of segments
+
+**The rings job.** A frozen crate decodes the released blocks, and the job sends their links to the shards before the
+next epoch opens.
+
+## The problem
+
+Folders and backups of formats 15 to 18 hold blocks, and chains of increments with the operations on those. Their input
+has been trimmed, so it cannot be replayed. Ghosts share nothing with that state but the digest.
+
+## The options
+
+| Question | Chosen | What lost, and why |
+|---|---|---|
+| What decodes blocks? | A plain model of them, in about 600 lines. It computes a fingerprint from scratch after each log. | [The plan](shipping-ghosts.md) froze 4,000 lines of the old code, with its arenas, indexes and caches. |
+| What about earlier epochs? | Only the checkpoint's own can be read. Journals and the directory are skipped by the restore. | The plan kept old blocks and journals to answer from. But [a build answers only for its own epochs](bugs/upgrade-changes-a-look-up.md), so nobody could have asked. |
+| Where do homes come from? | The blocks, with one message for each account. | The old directory needs no message, but takes memory, and has accounts with no links that nothing would ever free. |
+| When does it run? | In a phase before the epoch opens, which an ordinary epoch does not wait for. | Later rounds of the opening phase would have left that epoch's turns at other rounds than the rows'. |
+| What of a read that comes first? | The node holds it until its workers are ready. | Answering `410` or from an empty graph would be wrong, and the old readers are 2,000 lines. |
+
+## What we nearly missed
+
+- **A restored backup answers from the restored epoch on, and that may be the checkpoint's own.** So that epoch's feed
+  is converted too.
+- **A checkpoint may have an epoch that is not yet settled.** Most open segments were given their ring only when the
+  epoch was first read. The old digest and feed must take that step.
+- **A worker may have had no blocks,** and still has to take part. So a new state marks the new layout, and its absence
+  starts the conversion.
+
+## How it is checked
+
+`experiments/released-chains.patch` has release 63785029 save chains of increments for random graphs, under limits so
+low that accounts are split, sums are large, and feeds are unlisted. Today's job restored 1,500 of them, with faults in
+and after the conversion. Every digest, ring, sum and feed matched the oracle. Sixteen are pinned, with 702 redone logs
+between their restores.
+
+Without one worker's chunks, the conversion fails on its digest.
