@@ -128,6 +128,8 @@ pub fn dataflow_with_stages<Before: Stage, After: Stage>(
             CONVERT => return conversion.run(run, (&mut rows, &mut parcels), cx),
             OPEN => {
                 if is_first {
+                    #[cfg(test)]
+                    crate::audit::observe(cx);
                     if !conversion.open(cx.epoch) {
                         cx.history.begin_epoch(cx.epoch, &cx.shard);
                     }

@@ -23,6 +23,9 @@ mod agenda;
 
 mod apply;
 
+#[cfg(test)]
+mod audit;
+
 mod balance;
 
 mod change;
@@ -84,6 +87,9 @@ mod solved;
 mod stage;
 
 mod table;
+
+#[cfg(test)]
+mod tests;
 
 mod top;
 

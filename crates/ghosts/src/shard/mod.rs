@@ -216,6 +216,17 @@ impl Shard<'_> {
     }
 }
 
+#[cfg(test)]
+impl Shard<'_> {
+    /// Between epochs: checks that a restore would rebuild what this shard has told.
+    pub fn check_derived(&self) {
+        let SavedShard { me, workers, limits, .. } = *self.saved;
+        assert!(!self.needs_repair());
+        let rebuilt = Sharing::of(&self.forest, &self.ghosts, me, workers, limits.giant);
+        self.derived.sharing.check_against(&rebuilt);
+    }
+}
+
 /// As an epoch opens, while no row is on its way.
 impl Shard<'_> {
     /// Returns the vertices that the last epoch may have left unused.

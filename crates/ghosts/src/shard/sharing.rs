@@ -98,6 +98,14 @@ impl Sharing {
         it
     }
 
+    #[cfg(test)]
+    pub fn check_against(&self, rebuilt: &Self) {
+        let told = |it: &Self, slot| it.cell(slot).copied().unwrap_or(ABSENT);
+        assert!((0..rebuilt.told.len() as u32).all(|it| told(self, it) == told(rebuilt, it)));
+        assert!((0..self.ports()).all(|it| self.tree_of_port(it) == rebuilt.tree_of_port(it)));
+        assert!(self.edges.counts == rebuilt.edges.counts);
+    }
+
     /// Any messages that are left over lead in a circle, back to the label that each ghost has.
     pub fn begin_epoch(&mut self) {
         self.early = Map::default();

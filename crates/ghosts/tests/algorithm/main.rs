@@ -4,5 +4,7 @@ mod any_graph;
 mod cases;
 mod census;
 mod every_shape;
+mod hops;
+mod increments;
 mod released;
 mod trial;

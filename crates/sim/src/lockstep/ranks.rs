@@ -10,7 +10,7 @@ use tidewater_dataflow::{
     Dataflow, Engine, Epoch, Generation, Horizons, Pacing, Polled, Rank, Scratch, Setup,
     encode_batch,
 };
-use tidewater_rings::{Change, LINKS, Limits, dataflow_within};
+use tidewater_ghosts::{Change, LINKS, Limits, dataflow_within};
 
 /// As many as a replica has on 128 machines.
 pub const RANKS: u32 = 52;
@@ -49,10 +49,8 @@ impl Ranks {
             (WORKERS_AT_SCALE_1 * scale / f64::from(RANKS)).round().max(1.0) as u32 * RANKS;
         let (usual, shrunk) = (Limits::default(), |limit: usize| (limit as f64 * scale) as usize);
         let limits = Limits {
-            hot: shrunk(usual.hot as usize).max(2) as u32,
-            labelled: shrunk(usual.labelled),
-            hooked: shrunk(usual.hooked),
-            reported: usual.reported / 2,
+            born: shrunk(usual.born as usize).max(1) as u32,
+            top_full: shrunk(usual.top_full as usize).max(64) as u32,
             ..usual
         };
         let dataflow: Dataflow = Arc::new(move |scope| dataflow_within(scope, limits));
