@@ -94,7 +94,7 @@ impl Parts {
             place
         };
         for stayers @ &Stayers { of: tree, old, ref new } in &trees {
-            let accounts = u64::from(shard.forest.tree(Tier::Lower, tree).homes) - of_tree[&tree];
+            let accounts = shard.forest.tree(Tier::Lower, tree).accounts - of_tree[&tree];
             if accounts == 0 {
                 continue;
             }
@@ -113,8 +113,7 @@ impl Parts {
 
         let giants = comparison.giants();
         for (giant, trees) in giants.iter().zip(comparison.trees_in(&giants)) {
-            let homes =
-                trees.iter().map(|&(tier, it)| u64::from(shard.forest.tree(tier, it).homes));
+            let homes = trees.iter().map(|&(tier, it)| shard.forest.tree(tier, it).accounts);
             let accounts = homes.sum::<u64>() - of_alias.get(&giant.of).unwrap_or(&0);
             if accounts > 0 {
                 let place = rest_of(&mut parts, giant, accounts);

@@ -67,7 +67,7 @@ impl Trail {
                     (forest.graph().len() as u64 / SCANNED_ONE_IN).max(cx.limits.giant.into());
                 if ring.size >= large {
                     (0..workers).for_each(|to| onward(Self { to: to as Home, step: Step::Scan }));
-                } else if u64::from(whole.homes) == ring.size {
+                } else if whole.accounts == ring.size {
                     return Some(End::Trees(vec![(tier, tree)]));
                 } else {
                     onward(Self { to: TOP, step: Step::Top(whole.label) });

@@ -44,7 +44,7 @@ impl Smallest {
     pub fn least(&mut self, tree: u32, graph: &Graph) -> Option<u64> {
         let entries = &mut self.0.get_mut(&tree)?.entries;
         while let Some(&Reverse((id, slot))) = entries.peek() {
-            if (graph.at(slot).tree, graph.at(slot).id) == (tree, id) {
+            if (graph.at(slot).tree, graph.at(slot).least()) == (tree, id) {
                 return Some(id);
             }
             entries.pop();
@@ -57,7 +57,7 @@ impl Smallest {
     pub fn keep(&mut self, tree: u32, members: &[u32], graph: &Graph) -> bool {
         let kept = members.len() / ONE_IN;
         if kept >= FEWEST {
-            let mut ids = Vec::from_iter(members.iter().map(|&it| (graph.at(it).id, it)));
+            let mut ids = Vec::from_iter(members.iter().map(|&it| (graph.at(it).least(), it)));
             let bound = ids.select_nth_unstable(kept).1.0;
             let entries = ids.iter().filter(|it| it.0 <= bound).copied().map(Reverse);
             let entries = BinaryHeap::from_iter(entries);

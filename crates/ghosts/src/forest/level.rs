@@ -25,15 +25,12 @@ const ROOM: usize = 1 << 16;
 #[repr(C)]
 pub struct Weight {
     sum: u64,
-    accounts: i64,
-    homes: u32,
-    /// In an upper forest, the lower tree that it stands for, or 0.
-    pub tree: u32,
+    accounts: u64,
 }
 
 impl Weight {
-    pub fn new(Totals { sum, accounts, homes, .. }: Totals, tree: u32) -> Self {
-        Self { sum, accounts, homes, tree }
+    pub fn new(Totals { sum, accounts, .. }: Totals) -> Self {
+        Self { sum, accounts }
     }
 }
 
@@ -44,6 +41,7 @@ pub struct SavedLevel {
     graph: SavedGraph,
     trees: Column<Tree>,
     weights: Column<Weight>,
+    stands_for: Column<u32>,
     work: Arc<Mutex<Work>>,
 }
 
@@ -78,6 +76,8 @@ pub struct Level<'a> {
     pub trees: Cells<'a, Tree>,
     /// Empty if the vertices are accounts, whose totals follow from their ids.
     pub weights: Cells<'a, Weight>,
+    /// In an upper forest, the lower tree that each vertex stands for, or 0.
+    pub stands_for: Cells<'a, u32>,
     pub work: MutexGuard<'a, Work>,
 }
 
@@ -89,6 +89,7 @@ impl SavedLevel {
             graph: SavedGraph::new(scope, name),
             trees: scope.column(&format!("{name} trees")),
             weights: scope.column(&format!("{name} weights")),
+            stands_for: scope.column(&format!("{name} lower trees")),
             work: Arc::default(),
         }
     }
@@ -101,7 +102,8 @@ impl SavedLevel {
             let free = (1..trees.len() as u32).rev().filter(|&it| trees[it as usize].size == 0);
             *work = Work { generation, free_trees: free.collect(), ..Work::default() };
         }
-        Level { tier: self.tier, bounds: self.bounds, graph, trees, weights, work }
+        let stands_for = self.stands_for.lock();
+        Level { tier: self.tier, bounds: self.bounds, graph, trees, weights, stands_for, work }
     }
 }
 
@@ -161,6 +163,9 @@ impl Level<'_> {
         let slot = self.push(Vertex::at_home(u64::MAX));
         while self.weights.len() <= slot as usize {
             self.weights.push(Weight::default());
+            if self.tier == Tier::Upper {
+                self.stands_for.push(0);
+            }
         }
         slot
     }
@@ -168,11 +173,11 @@ impl Level<'_> {
     #[inline]
     pub fn totals_of(&self, slot: u32) -> Totals {
         let it = self.graph.at(slot);
-        if let Some(&Weight { sum, accounts, homes, .. }) = self.weights.get(slot as usize) {
-            return Totals { sum, least: it.id, accounts, homes };
+        match self.weights.get(slot as usize) {
+            Some(&Weight { sum, accounts }) => Totals { sum, least: it.id, accounts },
+            None if it.home().is_some() => Totals::NONE,
+            None => Totals { sum: mix(it.id), least: it.id, accounts: 1 },
         }
-        let (accounts, homes) = (1 - i64::from(it.ghosts()), u32::from(it.home().is_none()));
-        Totals { sum: mix(it.id).wrapping_mul(accounts as u64), least: it.id, accounts, homes }
     }
 
     /// Adds to a link's sum, and returns what that was.
@@ -240,7 +245,7 @@ impl Level<'_> {
             tree.add(after, false);
             tree.shared = tree.shared + u32::from(new.is_shared()) - u32::from(old.is_shared());
         }
-        if new.id != old.id {
+        if before.least != after.least {
             self.note_member(slot, old.tree);
         }
         self.work.orphans.extend((!new.is_linked()).then_some(slot));
@@ -281,7 +286,7 @@ impl Level<'_> {
     #[inline]
     pub fn note_member(&mut self, slot: u32, tree: u32) {
         if self.tree(tree).is(Tree::HAS_SMALLEST) {
-            self.work.smallest.note(tree, slot, self.graph.at(slot).id);
+            self.work.smallest.note(tree, slot, self.graph.at(slot).least());
         }
     }
 
@@ -310,7 +315,7 @@ impl Level<'_> {
             let all = (0..).zip(self.graph.vertices());
             members.extend(all.filter(|it| it.1.tree == tree).map(|it| it.0));
         }
-        let least = members.iter().map(|&it| self.graph.at(it).id).min();
+        let least = members.iter().map(|&it| self.graph.at(it).least()).min();
         let has_smallest = self.work.smallest.keep(tree, &members, &self.graph);
         let it = self.trees.at_mut(tree);
         it.least = least.expect("the tree has vertices");
@@ -325,7 +330,7 @@ impl Level<'_> {
     pub fn release(&mut self, index: usize) -> Option<usize> {
         self.work.touching.get(index + 12).inspect(|it| self.prefetch_tree(it.0));
         let it = self.trees.at_mut(self.work.touching.get(index)?.0);
-        (it.flags, it.promised) = (it.flags & (Tree::MERGED | Tree::HAS_SMALLEST), 0);
+        it.flags &= Tree::MERGED | Tree::HAS_SMALLEST;
         self.work.digest = self.work.digest.wrapping_add(it.digest(self.bounds.giant));
         Some(1)
     }

@@ -207,7 +207,7 @@ impl<W: Witness> Mender<'_, '_, W> {
     #[inline]
     fn takes(&self, tree: u32, slot: u32, over: Over) -> bool {
         let (level, vertex) = (&*self.level, self.level.graph.at(slot));
-        let has_room = |it: &Tree| it.size.saturating_add(it.promised) < level.bounds.full;
+        let has_room = |it: &Tree| it.size.saturating_add(it.promised()) < level.bounds.full;
         let is_taken = match over {
             Over::Merged => return level.survivor(vertex.tree) == tree,
             Over::Back => vertex.rank == tree,
@@ -225,7 +225,7 @@ impl<W: Witness> Mender<'_, '_, W> {
             let it = level.touch(tree, self.witness);
             it.add(totals, false);
             (it.size, it.shared) = (it.size + 1, it.shared + u32::from(old.is_shared()));
-            it.promised = it.promised.saturating_add(old.degree());
+            it.promise(old.degree());
         }
         let rank = rank_under(level.graph.at(parent), &old);
         if rank > DEEP {

@@ -33,7 +33,7 @@ pub struct Lift {
 impl Lift {
     pub fn of(upper: &Level) -> Self {
         let slots = (1..upper.weights.len() as u32).rev();
-        let free = slots.filter(|&it| upper.weights[it as usize].tree == 0).collect();
+        let free = slots.filter(|&it| upper.stands_for[it as usize] == 0).collect();
         Self { free, ..Self::default() }
     }
 
@@ -98,7 +98,7 @@ fn inherit(tree: u32, lower: &mut Level, upper: &mut Level, witness: &mut impl W
     }
     let ends = Vec::from_iter(upper.graph.ends(it.upper));
     for &(far, sum) in &ends {
-        let other = upper.weights[far as usize].tree;
+        let other = upper.stands_for[far as usize];
         upper.add(it.upper, far, -sum);
         lower.work.seams.push((tree, other, i32::try_from(sum).expect("seams fit in 31 bits")));
         // These may be its last seams, and cancel with others that have gone.
@@ -118,6 +118,7 @@ fn slot_of(
     let it = lower.touch(tree, witness);
     if it.upper == 0 {
         it.upper = free.pop().unwrap_or_else(|| upper.push_weighed());
+        *upper.stands_for.at_mut(it.upper) = tree;
     }
     it.upper
 }
@@ -135,13 +136,14 @@ fn weigh(
     }
     let mut vertex = *upper.graph.at(it.upper);
     let has_seams = vertex.degree() > 0;
-    let (totals, stands_for) = if has_seams { (it.totals(), tree) } else { (Totals::NONE, 0) };
+    let totals = if has_seams { it.totals() } else { Totals::NONE };
     if !has_seams {
         lower.trees.at_mut(tree).upper = 0;
+        *upper.stands_for.at_mut(it.upper) = 0;
         free.push(it.upper);
     }
     vertex.id = totals.least;
     vertex.set(Vertex::SHARED, has_seams && it.shared > 0);
-    upper.replace(it.upper, vertex, Some(Weight::new(totals, stands_for)), witness);
+    upper.replace(it.upper, vertex, Some(Weight::new(totals)), witness);
     4
 }

@@ -97,12 +97,13 @@ fn check(forest: &Forest, model: &Model, giant: u64) -> u64 {
             assert_eq!(tree, 0);
             continue;
         }
-        let totals = total(copies.clone().map(|it| {
-            let (accounts, homes) = (1 - i64::from(it.ghosts()), it.home().is_none().into());
-            Totals { sum: mix(it.id).wrapping_mul(accounts as u64), least: it.id, accounts, homes }
+        let totals = total(copies.clone().filter(|it| it.home().is_none()).map(|it| Totals {
+            sum: mix(it.id),
+            least: it.id,
+            accounts: 1,
         }));
         let (tier, whole) = forest.ring_tree(tree);
-        let is_open = copies.clone().any(|it| it.is_shared()) || totals.accounts as u64 >= giant;
+        let is_open = copies.clone().any(|it| it.is_shared()) || totals.accounts >= giant;
         assert_eq!(forest.tree(tier, whole).own_totals(), totals);
         assert_eq!(forest.is_open(forest.tree(tier, whole)), is_open);
         forest.ring_members(Tier::Lower, tree, &mut members);

@@ -148,7 +148,7 @@ impl<'a> Forest<'a> {
     /// The lower tree that an upper vertex stands for, or 0.
     #[inline]
     pub fn tree_of_upper(&self, slot: u32) -> u32 {
-        self.upper.weights[slot as usize].tree
+        self.upper.stands_for[slot as usize]
     }
 
     /// Fetches a lower vertex, with its weight.
@@ -235,7 +235,7 @@ impl<'a> Forest<'a> {
         let mut vertex = *self.lower.graph.at(slot);
         vertex.id = totals.least;
         vertex.set(Vertex::PINNED, is_pinned);
-        self.lower.replace(slot, vertex, Some(Weight::new(totals, 0)), witness);
+        self.lower.replace(slot, vertex, Some(Weight::new(totals)), witness);
     }
 
     /// Adds to a link's sum, and returns what that was. The trees follow in the next repair.
@@ -313,9 +313,10 @@ impl<'a> Forest<'a> {
             return;
         }
         let (lower, mut members) = (&mut self.lower, Vec::new());
-        for weight in self.upper.weights.iter().skip((epoch % sweep as u64) as usize).step_by(sweep)
+        for &tree in
+            self.upper.stands_for.iter().skip((epoch % sweep as u64) as usize).step_by(sweep)
         {
-            let (tree, it) = (weight.tree, *lower.tree(weight.tree));
+            let it = *lower.tree(tree);
             if tree == 0
                 || it.size >= lower.bounds.heavy()
                 || mix(it.sum ^ epoch) % u64::from(it.size) >= EFFORT

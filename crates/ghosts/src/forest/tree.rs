@@ -24,29 +24,18 @@ impl Bounds {
     }
 }
 
-/// What some vertices add to their ring. Every copy of an account counts, and its home makes up for its ghosts.
+/// What some vertices add to their ring. An account counts at its home, and its ghosts count for nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Totals {
     /// The wrapping sum of the accounts' hashes, and the smallest account.
     pub sum: u64,
     pub least: u64,
-    #[borsh(serialize_with = "write_signed", deserialize_with = "read_signed")]
-    pub accounts: i64,
-    /// How many of the copies are at home. It wraps.
     #[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")]
-    pub homes: u32,
-}
-
-fn write_signed(value: &i64, writer: &mut impl std::io::Write) -> std::io::Result<()> {
-    varint::write(&((value << 1 ^ value >> 63) as u64), writer)
-}
-
-fn read_signed(reader: &mut impl std::io::Read) -> std::io::Result<i64> {
-    varint::read(reader).map(|it: u64| (it >> 1) as i64 ^ -((it & 1) as i64))
+    pub accounts: u64,
 }
 
 impl Totals {
-    pub const NONE: Self = Self { sum: 0, least: u64::MAX, accounts: 0, homes: 0 };
+    pub const NONE: Self = Self { sum: 0, least: u64::MAX, accounts: 0 };
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Pod, Zeroable)]
@@ -55,8 +44,7 @@ pub struct Tree {
     /// Its [`Totals`].
     pub sum: u64,
     pub least: u64,
-    pub accounts: i64,
-    pub homes: u32,
+    pub accounts: u64,
     /// How many vertices it has, which is 0 if it is free, and how many of them are shared.
     pub size: u32,
     pub shared: u32,
@@ -66,8 +54,7 @@ pub struct Tree {
     pub upper: u32,
     /// Its root, or if it has been merged, the tree that took it in.
     pub root: u32,
-    /// The links of the vertices that this repair has placed in it, which may bring in as many more.
-    pub(super) promised: u32,
+    /// Its flags, and above them what it has [promised](Self::promised).
     pub(super) flags: u32,
 }
 
@@ -83,15 +70,27 @@ impl Tree {
     pub(super) const HAS_SMALLEST: u32 = 16;
     /// Its ranks have grown so high that this repair gives it new ones.
     pub(super) const DEEP: u32 = 32;
+    const FLAG_BITS: u32 = 6;
 
     #[inline]
     pub(super) fn is(&self, flag: u32) -> bool {
         self.flags & flag != 0
     }
 
+    /// The links of the vertices that this repair has placed in it, which may bring in as many more.
+    #[inline]
+    pub(super) fn promised(&self) -> u32 {
+        self.flags >> Self::FLAG_BITS
+    }
+
+    #[inline]
+    pub(super) fn promise(&mut self, links: u32) {
+        self.flags += links.min(!self.flags >> Self::FLAG_BITS) << Self::FLAG_BITS;
+    }
+
     #[inline]
     pub fn totals(&self) -> Totals {
-        Totals { sum: self.sum, least: self.least, accounts: self.accounts, homes: self.homes }
+        Totals { sum: self.sum, least: self.least, accounts: self.accounts }
     }
 
     /// What counts under its own label.
@@ -103,13 +102,13 @@ impl Tree {
     /// Its ring, if it has no seams and shares no account.
     #[inline]
     pub fn ring(&self) -> Ring {
-        Ring { id: self.least, size: self.accounts as u64 }
+        Ring { id: self.least, size: self.accounts }
     }
 
     /// Whether the top must know of it.
     #[inline]
     pub fn is_open(&self, giant: u64) -> bool {
-        self.shared > 0 || self.own_totals().accounts as u64 >= giant
+        self.shared > 0 || self.own_totals().accounts >= giant
     }
 
     /// Its term of the digest, if it is a whole ring that the top does not know.
@@ -124,7 +123,6 @@ impl Tree {
     pub(super) fn add(&mut self, totals: Totals, is_stale: bool) {
         self.sum = self.sum.wrapping_add(totals.sum);
         self.accounts += totals.accounts;
-        self.homes = self.homes.wrapping_add(totals.homes);
         let (least, is_stale) = (self.least, self.is(Self::STALE)).min((totals.least, is_stale));
         self.least = least;
         self.flags = self.flags & !Self::STALE | (Self::STALE * u32::from(is_stale));
@@ -134,7 +132,6 @@ impl Tree {
     pub(super) fn subtract(&mut self, totals: Totals) {
         self.sum = self.sum.wrapping_sub(totals.sum);
         self.accounts -= totals.accounts;
-        self.homes = self.homes.wrapping_sub(totals.homes);
-        self.flags |= Self::STALE * u32::from(self.least == totals.least);
+        self.flags |= Self::STALE * u32::from(self.least == totals.least && totals.accounts > 0);
     }
 }

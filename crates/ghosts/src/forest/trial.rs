@@ -71,7 +71,6 @@ pub fn total(parts: impl IntoIterator<Item = Totals>) -> Totals {
         sum: a.sum.wrapping_add(b.sum),
         least: a.least.min(b.least),
         accounts: a.accounts + b.accounts,
-        homes: a.homes + b.homes,
     })
 }
 

@@ -65,6 +65,12 @@ impl Vertex {
         self.is(Self::GHOST).then_some(self.peers)
     }
 
+    /// The smallest account that counts here. A ghost has none.
+    #[inline]
+    pub fn least(&self) -> u64 {
+        if self.is(Self::GHOST) { u64::MAX } else { self.id }
+    }
+
     /// It has no ghosts afterwards.
     pub fn set_home(&mut self, home: Option<u16>) {
         self.peers = home.unwrap_or(0);

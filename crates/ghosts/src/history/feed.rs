@@ -117,6 +117,6 @@ fn trees_that_move(comparison: &Comparison) -> Vec<(u32, u64)> {
             });
         }
     }
-    trees.retain(|it| comparison.shard.forest.tree(Tier::Lower, it.0).homes > 0);
+    trees.retain(|it| comparison.shard.forest.tree(Tier::Lower, it.0).accounts > 0);
     trees
 }

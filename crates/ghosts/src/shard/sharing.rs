@@ -19,7 +19,7 @@ use crate::top::ToTop;
 pub struct Sharing {
     me: u32,
     workers: u32,
-    giant: i64,
+    giant: u64,
     /// By slot, the port that others know for it.
     told: Vec<u32>,
     /// The vertices whose port may have changed, besides those that the forest knows of.

@@ -34,12 +34,11 @@ impl Model {
         let mut messages = Vec::from_iter(edges);
         for (label, totals) in &mut self.labels {
             if is_first || random.u8(..20) == 0 {
-                let homes = 1 + (random.u32(..100) >> random.u8(..12));
+                let accounts = 1 + (random.u32(..100) >> random.u8(..12));
                 *totals = Totals {
                     sum: random.u64(..),
                     least: random.u64(..),
-                    accounts: homes.into(),
-                    homes,
+                    accounts: accounts.into(),
                 };
                 messages.push(ToTop::Totals { label: *label, totals: *totals });
             }
@@ -73,7 +72,7 @@ impl Model {
         let (mut digest, mut held, mut continued) = (0u64, BTreeMap::new(), Vec::new());
         for group in self.links.groups(self.labels.len()) {
             let totals = total(group.iter().map(|&it| self.labels[it].1));
-            let ring = Ring { id: totals.least, size: totals.accounts as u64 };
+            let ring = Ring { id: totals.least, size: totals.accounts };
             let (mut labels, mut found) =
                 (Vec::from_iter(group.iter().map(|&it| self.labels[it].0)), vec![]);
             if group.len() == 1 && ring.size < giant {
@@ -154,10 +153,10 @@ fn epoch(top: &mut Top, model: &mut Model, messages: impl IntoIterator<Item = To
     sent.len()
 }
 
-fn totals(label: u32, homes: u32) -> ToTop {
+fn totals(label: u32, accounts: u32) -> ToTop {
     ToTop::Totals {
         label,
-        totals: Totals { sum: 0, least: label.into(), accounts: homes.into(), homes },
+        totals: Totals { sum: 0, least: label.into(), accounts: accounts.into() },
     }
 }
 

@@ -196,7 +196,7 @@ impl Verdicts {
         let ring = ring_of(forest, tree);
         let (is_giant, was_giant) = (ring.size >= self.giant, self.aliases.told(tree).is_some());
         if is_giant && was_giant {
-            self.aliases.flow(tree, ring, it.homes.into());
+            self.aliases.flow(tree, ring, it.accounts as i64);
             return Some(2);
         }
         forest.walk(Tier::Lower, tree, &mut self.members);
@@ -238,7 +238,7 @@ impl Verdicts {
             self.aliases.hold(old, worker, -1);
         }
         if let Some(ring) = giant {
-            let homes = i64::from(forest.totals_of(Tier::Lower, slot).homes);
+            let homes = forest.totals_of(Tier::Lower, slot).accounts as i64;
             self.aliases.flow(old, ring, homes);
             self.aliases.flow(new, ring, -homes);
             self.aliases.hold(new, worker, 1);

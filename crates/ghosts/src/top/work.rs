@@ -146,7 +146,7 @@ impl<'a> Top<'a> {
         for ([a, b], message) in ends.into_iter().zip(cache.inbox.drain(..count)) {
             match message {
                 ToTop::Totals { totals, .. } => {
-                    let is_giant = totals.accounts >= self.saved.giant as i64;
+                    let is_giant = totals.accounts >= self.saved.giant;
                     forest.weigh(a, totals, is_giant, &mut cache.verdicts);
                 }
                 ToTop::Edge { delta, .. } => _ = forest.add(a, b, delta.into(), &mut ()),
