@@ -25,7 +25,11 @@ pub(super) fn register(sources: &Sources, scope: &Scope) {
 fn count(past: &mut Past, (): ()) -> Option<(u64, u64)> {
     let mut ends = 0;
     for slots in past.pages()? {
-        ends += past.degrees(slots, EndFilter::Live)?.iter().map(|it| u64::from(it.1)).sum::<u64>();
+        ends += past
+            .degrees(slots, EndFilter::Live, |_| true)?
+            .iter()
+            .map(|it| u64::from(it.1))
+            .sum::<u64>();
     }
     let (ranks, ()) = largest(past, RingsWanted { sizes: (2, u64::MAX), after: None, count: 1 })?;
     Some((ends, ranks.first().map_or(0, |it| !it.0)))

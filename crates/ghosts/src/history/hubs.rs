@@ -174,13 +174,16 @@ fn each_share(
 ) -> Option<()> {
     for page in past.pages()? {
         let slots = Keys::All(page.clone());
-        let (members, mut degrees) = (past.members(&slots)?, past.degrees(page, filter)?);
+        let members = past.members(&slots)?;
+        let mut degrees = past.degrees(page, filter, |it| is_wanted(&members[it]))?;
         if let EndFilter::Upward = filter {
             let ends = past.slot_ends(&slots)?;
             let mut ends = past.with_accounts(&members, ends)?;
             ends.retain(|it| it.2 > 0 && it.0 > it.1);
             ends.sort_unstable();
-            for (member, degree) in members.iter().zip(&mut degrees).filter(|it| it.1.0 > 0) {
+            for (member, degree) in
+                members.iter().zip(&mut degrees).filter(|it| it.1.0 > 0 && is_wanted(it.0))
+            {
                 let downward = &ends[ends.partition_point(|it| it.0 < member.id)..];
                 degree.0 -= downward.partition_point(|it| it.0 == member.id) as u32;
             }

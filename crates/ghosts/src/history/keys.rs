@@ -91,8 +91,18 @@ impl Keys {
         let start = table.search(0..table.len(), self.at(0).into());
         let mut rows = start..table.search(start..table.len(), u64::from(self.at(last)) + 1);
         if rows.len() < 16 * self.len() {
+            let mut place = 0;
             for row in rows {
-                self.find(table.get(row, 0) as u32).inspect(|&it| each(it, table.row(row)));
+                let key = table.get(row, 0) as u32;
+                place = match self {
+                    Self::All(range) => (key - range.start) as usize,
+                    Self::Some(keys, _) => {
+                        place + keys[place..].iter().take_while(|&&it| it < key).count()
+                    }
+                };
+                if self.at(place) == key {
+                    each(place, table.row(row));
+                }
             }
         } else {
             for (place, key) in self.iter().map(u64::from).enumerate() {

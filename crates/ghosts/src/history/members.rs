@@ -59,7 +59,8 @@ async fn connected_to<J: AsOf>(job: &J, ring: Ring) -> Result<Option<BTreeSet<u6
     let (mut found, mut asked) = (BTreeSet::from([ring.id]), BTreeSet::new());
     let home = if ring.size > 1 { homes_of(job, &[ring.id]).await?[0] } else { None };
     let Some(home) = home else { return Ok(Some(found)) };
-    let mut reached: Reached = job.ask_retained(worker(home), SEARCH, vec![ring.id]).await?;
+    let mut reached: Reached =
+        job.ask_retained(worker(home), SEARCH, (vec![ring.id], ring.size)).await?;
     for _ in 0..ROUNDS {
         found.extend(reached.iter().map(|it| it.0));
         let next = reached.iter().filter(|it| it.1 && asked.insert(it.0));
@@ -67,15 +68,19 @@ async fn connected_to<J: AsOf>(job: &J, ring: Ring) -> Result<Option<BTreeSet<u6
         if found.len() as u64 >= ring.size || next.is_empty() {
             return Ok(Some(found));
         }
-        reached = job.ask_all_retained::<_, Reached>(SEARCH, next).await?.concat();
+        reached = job.ask_all_retained::<_, Reached>(SEARCH, (next, ring.size)).await?.concat();
     }
     Ok(None)
 }
 
-fn search(past: &mut Past, accounts: Vec<u64>) -> Option<Reached> {
+/// Follows links from some accounts of a ring of that `size`.
+fn search(past: &mut Past, (accounts, size): (Vec<u64>, u64)) -> Option<Reached> {
     let (mut level, _) = past.slots_of(&accounts)?;
     let mut seen = Map::from_iter(level.iter().map(|it| (it, ())));
     for _ in 0..LEVELS {
+        if level.len() == 0 || seen.len() as u64 == size {
+            break;
+        }
         let ends = past.slot_ends(&level)?.into_iter();
         level = Keys::some(
             ends.filter(|it| it.2 > 0 && seen.insert(it.1, ()).is_none()).map(|it| it.1),

@@ -123,8 +123,8 @@ impl<'a> Past<'a> {
         self.spend(self.logs().map(|it| it.departures.len()).sum());
         let mut left = Firsts::new(accounts);
         for Logs { departures, .. } in self.logs() {
-            for row in 0..departures.len() {
-                left.offer(departures.get(row, 0), || departures.get(row, 1) as Home);
+            for (row, account) in departures.column(0).enumerate() {
+                left.offer(account, || departures.get(row, 1) as Home);
             }
         }
         Some(accounts.iter().zip(homes).map(|(&it, now)| left.get(it).or(now)).collect())
@@ -144,8 +144,8 @@ impl<'a> Past<'a> {
             self.spend(self.old_slots().map(|it| it.accounts.len()).sum());
             let mut left = Firsts::new(&missed);
             for OldSlots { accounts, .. } in self.old_slots() {
-                for row in 0..accounts.len() {
-                    left.offer(accounts.get(row, 1), || accounts.get(row, 0) as Slot);
+                for (row, account) in accounts.column(1).enumerate() {
+                    left.offer(account, || accounts.get(row, 0) as Slot);
                 }
             }
             let guesses = Vec::from_iter(missed.iter().map(|&it| left.get(it)));
@@ -202,26 +202,39 @@ impl<'a> Past<'a> {
     pub fn rings(&mut self, trees: impl IntoIterator<Item = u32>) -> Option<Vec<Option<Ring>>> {
         let start =
             |it| if it == 0 { Next::Nothing } else { Next::Node(Node::new(Kind::Tree, it)) };
-        let mut chains = Vec::from_iter(trees.into_iter().map(start));
-        let node = |next: &Next| if let Next::Node(it) = next { Some(it.0) } else { None };
-        while chains.iter().any(|it| node(it).is_some()) {
-            self.spend(SCATTERED * chains.len());
-            let nodes = Keys::some(chains.iter().filter_map(node));
-            let mut nexts = self.when_opened(
-                &nodes,
-                |shard, it| Next::now(shard, Node(it)),
-                |open, it| open.has_node(Node(it)),
-                |open| &open.nodes,
-                |it| it.0,
-            )?;
-            self.spend(self.later.len() * nodes.len().min(STEP) * SCATTERED);
-            self.logs().rev().for_each(|it| it.undo(&nodes, &mut nexts));
-            for next in &mut chains {
-                *next = node(next).map_or(*next, |it| nexts[nodes.place(it)]);
-            }
-        }
+        let mut nexts = Vec::from_iter(trees.into_iter().map(start));
+        self.follow(&mut nexts)?;
         let ring = |next| if let Next::Ring(it) = next { Some(it) } else { None };
-        Some(chains.into_iter().map(ring).collect())
+        Some(nexts.into_iter().map(ring).collect())
+    }
+
+    /// Replaces each node with the end of its chain. Chains that meet are followed once.
+    fn follow(&mut self, chains: &mut [Next]) -> Option<()> {
+        self.spend(SCATTERED * chains.len());
+        let node = |(at, next): (u64, &Next)| match next {
+            Next::Node(it) => Some(u64::from(it.0) << 32 | at),
+            _ => None,
+        };
+        let mut wanted = Vec::from_iter((0..).zip(&*chains).filter_map(node));
+        if wanted.is_empty() {
+            return Some(());
+        }
+        wanted.sort_unstable_by_key(|it| (it >> 32) as u32);
+        let nodes = Keys::some(wanted.iter().map(|it| (it >> 32) as u32));
+        let mut nexts = self.when_opened(
+            &nodes,
+            |shard, it| Next::now(shard, Node(it)),
+            |open, it| open.has_node(Node(it)),
+            |open| &open.nodes,
+            |it| it.0,
+        )?;
+        self.spend(self.later.len() * nodes.len().min(STEP) * SCATTERED);
+        self.logs().rev().for_each(|it| it.undo(&nodes, &mut nexts));
+        self.follow(&mut nexts)?;
+        for (same, next) in wanted.chunk_by(|a, b| a >> 32 == b >> 32).zip(nexts) {
+            same.iter().for_each(|&it| chains[it as u32 as usize] = next);
+        }
+        Some(())
     }
 
     /// All slots, a page at a time.

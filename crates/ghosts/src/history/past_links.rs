@@ -49,14 +49,10 @@ impl Past<'_> {
         }
         let Some(&(_, last)) = steps.last() else { return Some(ends) };
         let (mut deltas, mut is_changed) = (Map::<_, i64>::default(), vec![false; slots.len()]);
-        self.link_changes(last, |moment, [a, b], delta| {
-            for (near, far) in [(a, b), (b, a)] {
-                if let Some(place) = slots.find(near)
-                    && moment < steps[steps.partition_point(|it| it.0 <= place)].1
-                {
-                    *deltas.entry((place as u32, far)).or_default() += delta;
-                    is_changed[place] = true;
-                }
+        self.link_changes(slots, last, |moment, (place, far, delta)| {
+            if moment < steps[steps.partition_point(|it| it.0 <= place as usize)].1 {
+                *deltas.entry((place, far)).or_default() += delta;
+                is_changed[place as usize] = true;
             }
         })?;
         self.spend(ends.len());
@@ -68,9 +64,14 @@ impl Past<'_> {
         Some(ends)
     }
 
-    /// For each slot of a page: how many ends it had that the filter may take, and how many live ones. It reads only the
+    /// For each place in a page that `is_wanted`: how many ends it had that the filter may take, and how many live ones. It reads only the
     /// lists of those whose links have changed since, or that have a sum below zero.
-    pub fn degrees(&mut self, page: Range<Slot>, filter: EndFilter) -> Option<Vec<(u32, u32)>> {
+    pub fn degrees(
+        &mut self,
+        page: Range<Slot>,
+        filter: EndFilter,
+        is_wanted: impl Fn(usize) -> bool,
+    ) -> Option<Vec<(u32, u32)>> {
         let (epoch, wants_debts) = (self.epoch, matches!(filter, EndFilter::AndWithSum(_)));
         let (shard, open) = self.present()?;
         let vertices = &shard.forest.graph().vertices()[page.start as usize..page.end as usize];
@@ -80,12 +81,9 @@ impl Past<'_> {
             .unzip();
         let mark = mark(epoch, open);
         self.spend(page.len());
-        self.link_changes(mark, |_, ends, _| {
-            for slot in ends.into_iter().filter(|it| page.contains(it)) {
-                doubted[(slot - page.start) as usize] = true;
-            }
-        })?;
-        let slots = Keys::some(page.clone().zip(doubted).filter(|it| it.1).map(|it| it.0));
+        self.link_changes(&Keys::All(page.clone()), mark, |_, it| doubted[it.0 as usize] = true)?;
+        let doubted = page.clone().zip(doubted).enumerate().filter(|it| it.1.1 && is_wanted(it.0));
+        let slots = Keys::some(doubted.map(|it| it.1.0));
         slots.iter().for_each(|it| degrees[(it - page.start) as usize] = (0, 0));
         for (place, _, sum) in self.slot_ends(&slots)? {
             let (taken, live) = &mut degrees[(slots.at(place as usize) - page.start) as usize];
@@ -121,29 +119,41 @@ impl Past<'_> {
         Some(named)
     }
 
-    /// Tells of each change to a link after the epoch and before `end`, in no order, with its moment.
+    /// Tells of each change to an end of these `slots` after the epoch and before `end`, in no order, with its moment.
     fn link_changes(
         &mut self,
+        slots: &Keys,
         end: Mark,
-        mut each: impl FnMut(Mark, [Slot; 2], i64),
+        mut each: impl FnMut(Mark, SlotEnd),
     ) -> Option<()> {
+        let span = slots.at(0)..=slots.at(slots.len() - 1);
+        let find =
+            |slot| span.contains(&slot).then(|| slots.find(slot)).flatten().map(|it| it as u32);
         // The last epoch may be sealed while it is read, and keeps its order then.
         let mut read = 0;
         while read < end.1
             && let Some(open) = self.present()?.1.filter(|it| it.epoch == end.0)
         {
             let rows = read..end.1.min(read + STEP);
-            rows.clone()
-                .for_each(|it| each((end.0, it), open.links[it].ends, open.links[it].delta()));
+            for (row, link) in rows.clone().zip(&open.links[rows.clone()]) {
+                for (near, far) in [(link.ends[0], link.ends[1]), (link.ends[1], link.ends[0])] {
+                    find(near).inspect(|&place| each((end.0, row), (place, far, link.delta())));
+                }
+            }
             read = rows.end;
             self.spend(rows.len());
         }
         self.spend(self.later.iter().filter_map(|it| Some(it.logs.as_ref()?.links.len())).sum());
         for later in self.later.iter().filter(|it| it.epoch <= end.0) {
             let Some(links) = later.logs.as_ref().map(|it| &it.links) else { continue };
-            for row in if later.epoch == end.0 { read..end.1 } else { 0..links.len() } {
-                let [a, b, delta] = links.row(row);
-                each((later.epoch, row), [a as Slot, b as Slot], unfold_sign(delta));
+            let rows = if later.epoch == end.0 { read..end.1 } else { 0..links.len() };
+            for column in [0, 1] {
+                for (row, near) in links.column(column).enumerate() {
+                    if let Some(place) = find(near as Slot).filter(|_| rows.contains(&row)) {
+                        let (far, delta) = (links.get(row, 1 - column), links.get(row, 2));
+                        each((later.epoch, row), (place, far as Slot, unfold_sign(delta)));
+                    }
+                }
             }
         }
         Some(())

@@ -46,9 +46,13 @@ impl<const N: usize> Table<N> {
     #[inline]
     pub fn get(&self, row: usize, column: usize) -> u64 {
         let Column { bits, ref bytes } = self.columns[column];
-        let first = row * usize::from(bits);
-        let word = bytes[first / 8..].first_chunk().expect("the table has that row");
-        u64::from_le_bytes(*word) >> (first % 8) & u64::MAX >> (64 - bits)
+        read(bytes, bits, row)
+    }
+
+    #[inline]
+    pub fn column(&self, column: usize) -> impl Iterator<Item = u64> {
+        let (bytes, bits) = (&self.columns[column].bytes[..], self.columns[column].bits);
+        (0..self.len()).map(move |row| read(bytes, bits, row))
     }
 
     #[inline]
@@ -69,6 +73,13 @@ impl<const N: usize> Table<N> {
         }
         rows.start
     }
+}
+
+#[inline]
+fn read(bytes: &[u8], bits: u8, row: usize) -> u64 {
+    let first = row * usize::from(bits);
+    let word = bytes[first / 8..first / 8 + 8].try_into().expect("that is a word");
+    u64::from_le_bytes(word) >> (first % 8) & u64::MAX >> (64 - bits)
 }
 
 struct Writer {
