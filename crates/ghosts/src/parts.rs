@@ -7,7 +7,7 @@ use fixedbitset::FixedBitSet;
 use crate::forest::Tier;
 use crate::history::Journal;
 use crate::history::comparison::{
-    Comparison, Outcome, Stayers, alias_of, list_stayers, lower_trees,
+    Comparison, Outcome, Stayers, alias_of, each_stayer, lower_trees,
 };
 use crate::ids::{SegmentId, Slot};
 use crate::look_up::Ring;
@@ -101,8 +101,7 @@ impl Parts {
             let place = if new.alias.is_some() && comparison.stays(Some(old), new) {
                 rest_of(&mut parts, stayers, accounts)
             } else {
-                let least = parts.least_stayer(shard, tree);
-                parts.add(comparison, (Some(old), new), (accounts, least), Contents::Tree(tree))
+                parts.add(comparison, (Some(old), new), (accounts, u64::MAX), Contents::Tree(tree))
             };
             if let Contents::Giant(_, trees) = &mut parts.contents[place as usize] {
                 trees.push(tree);
@@ -110,6 +109,8 @@ impl Parts {
             parts.by_tree.insert(tree, place);
             count(new, accounts);
         }
+
+        parts.find_least(shard);
 
         let giants = comparison.giants();
         for (giant, trees) in giants.iter().zip(comparison.trees_in(&giants)) {
@@ -148,39 +149,39 @@ impl Parts {
 
     /// Appends a part's slots. An account that has lost its links as it moved here may have none.
     pub fn members(&self, shard: &Shard, SegmentId(place): SegmentId, slots: &mut Vec<Slot>) {
-        let mut stayers = Vec::new();
-        let mut add_stayers = |tree| {
-            list_stayers(shard, tree, &self.newcomers, &mut stayers);
-            slots.extend(&stayers);
-        };
-        match &self.contents[place as usize] {
-            Contents::Tree(tree) => add_stayers(*tree),
+        let trees = match &self.contents[place as usize] {
+            Contents::Tree(tree) => vec![*tree],
             Contents::Giant(open_trees, others) => {
-                others.iter().copied().for_each(&mut add_stayers);
-                for &open in open_trees {
-                    lower_trees(shard, open, |it| {
-                        if !self.by_tree.contains_key(&it) {
-                            add_stayers(it);
-                        }
-                    });
-                }
+                let mut trees = others.clone();
+                let mut add = |it| trees.extend((!self.by_tree.contains_key(&it)).then_some(it));
+                open_trees.iter().for_each(|&open| lower_trees(shard, open, &mut add));
+                trees
             }
             Contents::Newcomers => {
                 let rest = &self.listed[self.listed.partition_point(|it| it.0 < place)..];
-                slots.extend(rest.iter().take_while(|it| it.0 == place).map(|it| it.1));
+                return slots.extend(rest.iter().take_while(|it| it.0 == place).map(|it| it.1));
             }
-        }
+        };
+        each_stayer(shard, &trees, &self.newcomers, |_, slot, _| slots.push(slot));
     }
 
-    fn least_stayer(&self, shard: &Shard, tree: u32) -> u64 {
-        let (graph, least) = (shard.forest.graph(), shard.forest.tree(Tier::Lower, tree).least);
-        let is_stayer = |it| !self.newcomers.contains(it as usize) && graph.at(it).home().is_none();
-        if shard.slot_of(least).is_some_and(is_stayer) {
-            return least;
+    /// Finds the smallest account of each part that is the stayers of a tree.
+    fn find_least(&mut self, shard: &Shard) {
+        let (mut trees, mut places) = (Vec::new(), Vec::new());
+        for (place, contents) in self.contents.iter().enumerate() {
+            let &Contents::Tree(tree) = contents else { continue };
+            let it = shard.forest.tree(Tier::Lower, tree);
+            if self.settled[place].accounts == u64::from(it.size) {
+                self.settled[place].least = it.least;
+            } else {
+                trees.push(tree);
+                places.push(place);
+            }
         }
-        let mut slots = Vec::new();
-        list_stayers(shard, tree, &self.newcomers, &mut slots);
-        slots.iter().map(|&it| graph.at(it).id).min().expect("the tree has stayers")
+        each_stayer(shard, &trees, &self.newcomers, |at, _, account| {
+            let least = &mut self.settled[places[at]].least;
+            *least = account.min(*least);
+        });
     }
 
     fn add(

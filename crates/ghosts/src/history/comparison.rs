@@ -9,6 +9,7 @@ use fixedbitset::FixedBitSet;
 
 use super::facts::{Kind, Member, Next, Node};
 use super::journal::Journal;
+use super::keys::in_order;
 use crate::forest::Tier;
 use crate::ids::Slot;
 use crate::look_up::Ring;
@@ -18,6 +19,8 @@ use crate::top::Verdict;
 
 /// So many slots ahead are fetched.
 const AHEAD: usize = 16;
+/// Without a journal, so many slots are read at a time.
+const NEW_AT_A_TIME: u32 = 1 << 12;
 
 /// A ring as the epoch has left it.
 #[derive(Clone, Copy)]
@@ -59,21 +62,20 @@ pub struct Comparison<'a, 's> {
 
 impl<'a, 's> Comparison<'a, 's> {
     pub fn new(journal: &'a Journal, shard: &'a Shard<'s>) -> Self {
-        let mut slots = Vec::with_capacity(journal.slots.len());
-        for (at, &(slot, old)) in journal.slots.iter().enumerate() {
-            journal.slots.get(at + AHEAD).inspect(|it| shard.forest.graph().prefetch_vertex(it.0));
-            let new = Member::now(shard, slot);
+        let order = in_order(journal.slots.iter().map(|it| it.0));
+        let mut slots = Vec::with_capacity(order.len());
+        for (at, &(slot, place)) in order.iter().enumerate() {
+            order.get(at + AHEAD).inspect(|it| shard.forest.graph().prefetch_vertex(it.0));
+            let (old, new) = (journal.slots[place as usize].1, Member::now(shard, slot));
             slots.extend((old != new).then_some((slot, old, new)));
         }
-        slots.sort_unstable_by_key(|it| it.0);
-        let mut nodes = Vec::with_capacity(journal.nodes.len());
-        for (at, &(node, old)) in journal.nodes.iter().enumerate() {
-            if let Some(it) = journal.nodes.get(at + AHEAD).filter(|it| it.0.kind() == Kind::Tree) {
-                shard.forest.prefetch_tree(Tier::Lower, it.0.index());
-            }
+        let order = in_order(journal.nodes.iter().map(|it| it.0.0));
+        let mut nodes = Vec::with_capacity(order.len());
+        for (at, &(_, place)) in order.iter().enumerate() {
+            order.get(at + AHEAD).inspect(|it| prefetch(shard, Node(it.0)));
+            let (node, old) = journal.nodes[place as usize];
             nodes.extend((old != Next::now(shard, node)).then_some((node, old)));
         }
-        nodes.sort_unstable_by_key(|it| it.0);
         let old_nodes = nodes.iter().map(|it| (it.0.0, it.1)).collect();
         let continues = journal.giants.iter().copied().collect();
         Self { shard, journal, slots, nodes, old_nodes, continues }
@@ -99,25 +101,30 @@ impl<'a, 's> Comparison<'a, 's> {
         // The hash has a random seed.
         let mut arrivals = foldhash::HashMap::from_iter(self.journal.arrivals.iter().copied());
         let mut slots = FixedBitSet::new();
-        let mut compare = |&(slot, old, new): &(Slot, Member, Member)| {
-            let was_here = old.is_at_home() && old.id == new.id;
-            if new.is_at_home() && !(was_here && old.tree == new.tree) {
+        let mut compare = |some: &[(Slot, Member, Member)]| {
+            slots.grow(some.last().map_or(0, |it| it.0 as usize + 1));
+            for (at, &(slot, old, new)) in some.iter().enumerate() {
+                if let Some((_, old, new)) = some.get(at + AHEAD) {
+                    [old.tree, new.tree].map(|it| self.shard.forest.prefetch_tree(Tier::Lower, it));
+                }
+                let was_here = old.is_at_home() && old.id == new.id;
+                if !new.is_at_home() || was_here && old.tree == new.tree {
+                    continue;
+                }
                 let old = match old.tree {
                     1.. if was_here => self.old(Node::new(Kind::Tree, old.tree)).map(|it| it.0),
                     _ => arrivals.remove(&new.id),
                 };
-                slots.grow(self.shard.forest.graph().len() as usize);
                 slots.insert(slot as usize);
                 let outcome = self.of_account(new.id, new.tree);
                 each(Newcomer { slot, account: new.id, tree: new.tree, old, new: outcome });
             }
         };
-        if self.journal.has_a_past {
-            self.slots.iter().for_each(compare);
-        } else {
-            for slot in 1..self.shard.forest.graph().len() as Slot {
-                compare(&(slot, Member::default(), Member::now(self.shard, slot)));
-            }
+        compare(&self.slots);
+        let end = if self.journal.has_a_past { 0 } else { self.shard.forest.graph().len() };
+        for first in (1..end).step_by(NEW_AT_A_TIME as usize) {
+            let new = |slot| (slot, Member::default(), Member::now(self.shard, slot));
+            compare(&Vec::from_iter((first..end.min(first + NEW_AT_A_TIME)).map(new)));
         }
         let mut without_slots = Vec::from_iter(arrivals);
         without_slots.sort_unstable_by_key(|it| it.0);
@@ -131,14 +138,19 @@ impl<'a, 's> Comparison<'a, 's> {
     /// The lower trees whose stayers have another ring or another alias, in ascending order.
     pub fn trees(&self) -> Vec<Stayers> {
         let (forest, mut trees, mut walked) = (&self.shard.forest, Vec::new(), Vec::new());
-        for &(node, _) in self.nodes.iter().filter(|it| it.1 != Next::Nothing) {
-            let (tier, tree) = match node.kind() {
+        let candidate = |&(node, old): &(Node, Next)| {
+            Some(match node.kind() {
+                _ if old == Next::Nothing => return None,
                 Kind::Tree => (Tier::Lower, node.index()),
                 Kind::UpperSlot => (Tier::Lower, forest.tree_of_upper(node.index())),
                 Kind::UpperTree => (Tier::Upper, node.index()),
-                Kind::Port => self.shard.tree_of_port(node.index()).unwrap_or((Tier::Lower, 0)),
-                Kind::Alias => continue,
-            };
+                Kind::Port => self.shard.tree_of_port(node.index())?,
+                Kind::Alias => return None,
+            })
+        };
+        let candidates = Vec::from_iter(self.nodes.iter().filter_map(candidate));
+        for (at, &(tier, tree)) in candidates.iter().enumerate() {
+            candidates.get(at + AHEAD).inspect(|it| forest.prefetch_tree(it.0, it.1));
             let Some(stayers) = self.stayers(tier, tree) else { continue };
             if tier == Tier::Lower {
                 trees.push(stayers);
@@ -247,8 +259,33 @@ pub fn lower_trees(shard: &Shard, (tier, tree): (Tier, u32), mut each: impl FnMu
     slots.into_iter().for_each(|it| each(shard.forest.tree_of_upper(it)));
 }
 
-/// Leaves in `slots` the stayers of a lower tree.
-pub fn list_stayers(shard: &Shard, tree: u32, newcomers: &FixedBitSet, slots: &mut Vec<Slot>) {
-    shard.forest.walk(Tier::Lower, tree, slots);
-    slots.retain(|&it| !newcomers.contains(it as usize) && Member::now(shard, it).is_at_home());
+/// Tells of each stayer of some lower trees, with its tree's place. The walks go side by side, so that their cache
+/// misses overlap.
+pub fn each_stayer(
+    shard: &Shard,
+    trees: &[u32],
+    newcomers: &FixedBitSet,
+    mut each: impl FnMut(usize, Slot, u64),
+) {
+    let (forest, graph) = (&shard.forest, shard.forest.graph());
+    let roots = trees.iter().map(|&it| forest.tree(Tier::Lower, it).root);
+    let (mut queue, mut done) = (Vec::from_iter(roots.zip(0u32..)), 0);
+    while let Some(&(slot, place)) = queue.get(done) {
+        done += 1;
+        queue.get(done + AHEAD + 8).inspect(|it| graph.prefetch_vertex(it.0));
+        queue.get(done + AHEAD).inspect(|it| graph.prefetch_list(it.0, 0));
+        queue.get(done + AHEAD / 2).inspect(|it| graph.prefetch_neighbours(it.0));
+        let vertex = graph.at(slot);
+        if vertex.home().is_none() && !newcomers.contains(slot as usize) {
+            each(place as usize, slot, vertex.id);
+        }
+        let is_child = |&it: &Slot| it != vertex.parent && graph.at(it).parent == slot;
+        queue.extend(graph.neighbours(slot).filter(is_child).map(|it| (it, place)));
+    }
+}
+
+fn prefetch(shard: &Shard, node: Node) {
+    if node.kind() == Kind::Tree {
+        shard.forest.prefetch_tree(Tier::Lower, node.index());
+    }
 }

@@ -5,10 +5,16 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::comparison::{Comparison, Stayers, list_stayers, lower_trees};
+use super::comparison::{Comparison, Stayers, each_stayer, lower_trees};
 use super::table::Table;
+use crate::change::mix;
 use crate::forest::Tier;
 use crate::look_up::Feed;
+
+/// Each change adds as much to the allowance as so many slots, so that a busy epoch's usual rows are listed.
+const SLOTS_A_CHANGE: u64 = 256;
+/// So many rings are remembered while rows are listed. Any other is stored again.
+const RECENT: usize = 1 << 10;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct FeedRows {
@@ -24,7 +30,8 @@ pub struct FeedRows {
 impl FeedRows {
     pub fn new(comparison: &Comparison, listed_one_in: u64) -> Self {
         let shard = comparison.shard;
-        let mut allowance = u64::from(shard.forest.graph().len()) / listed_one_in;
+        let changes = SLOTS_A_CHANGE * comparison.journal.links.len() as u64;
+        let mut allowance = (u64::from(shard.forest.graph().len()) + changes) / listed_one_in;
         let (mut walked, mut unlisted) = (Vec::new(), Vec::new());
         for (tree, ring) in trees_that_move(comparison) {
             match allowance.checked_sub(shard.forest.tree(Tier::Lower, tree).size.into()) {
@@ -42,11 +49,10 @@ impl FeedRows {
                 listing.add(it.account, it.new.ring.id);
             }
         });
-        let mut slots = Vec::new();
-        for (tree, ring) in walked {
-            list_stayers(shard, tree, &newcomers, &mut slots);
-            slots.iter().for_each(|&it| listing.add(shard.forest.graph().at(it).id, ring));
-        }
+        let (trees, rings): (Vec<_>, Vec<_>) = walked.into_iter().unzip();
+        each_stayer(shard, &trees, &newcomers, |place, _, account| {
+            listing.add(account, rings[place])
+        });
         let mut renames = Vec::from_iter(comparison.renames());
         renames.sort_unstable();
         renames.dedup();
@@ -86,15 +92,22 @@ impl FeedRows {
 struct Listing {
     listed: Vec<[u64; 2]>,
     rings: Vec<[u64; 1]>,
-    /// The hash has a random seed.
-    places: foldhash::HashMap<u64, u64>,
+    /// The places of recent rings, by a hash.
+    recent: Vec<u64>,
 }
 
 impl Listing {
     fn add(&mut self, account: u64, ring: u64) {
-        let add = || (self.rings.push([ring]), self.rings.len() as u64).1;
-        let place = if account == ring { 0 } else { *self.places.entry(ring).or_insert_with(add) };
-        self.listed.push([account, place]);
+        if account == ring {
+            return self.listed.push([account, 0]);
+        }
+        self.recent.resize(RECENT, 0);
+        let place = &mut self.recent[mix(ring) as usize % RECENT];
+        if *place == 0 || self.rings[*place as usize - 1] != [ring] {
+            self.rings.push([ring]);
+            *place = self.rings.len() as u64;
+        }
+        self.listed.push([account, *place]);
     }
 
     fn finish(self, renames: Vec<(u64, u64)>, unlisted: Vec<(u32, u64)>) -> FeedRows {

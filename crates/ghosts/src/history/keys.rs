@@ -9,6 +9,14 @@ use super::table::Table;
 /// Any odd number with well-mixed bits.
 const SCATTER: u64 = 0x9E37_79B9_7F4A_7C15;
 
+/// Each key with its place, in ascending order of the keys.
+pub fn in_order(keys: impl Iterator<Item = u32>) -> Vec<(u32, u32)> {
+    // Words sort quicker than pairs do.
+    let mut words = Vec::from_iter(keys.zip(0..).map(|(key, place)| u64::from(key) << 32 | place));
+    words.sort_unstable();
+    words.into_iter().map(|it| ((it >> 32) as u32, it as u32)).collect()
+}
+
 /// A set that may also claim a few numbers that are not in it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Sieve(Vec<u64>);

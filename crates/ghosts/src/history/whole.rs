@@ -18,8 +18,9 @@ const MOVES: &str = "moves";
 
 /// About how many rows all workers together put in the first part of a feed, which is usually all of it.
 const FIRST_ROWS: u32 = if cfg!(debug_assertions) { 1 << 6 } else { 1 << 21 };
-/// About how many one worker puts in each later part.
-const LATER_ROWS: u32 = if cfg!(debug_assertions) { 1 << 8 } else { 1 << 18 };
+/// About how many one worker puts in each later part, and how many workers make one.
+const LATER_ROWS: u32 = if cfg!(debug_assertions) { 1 << 8 } else { 1 << 16 };
+const WORKERS_AT_A_TIME: usize = 8;
 /// How many pages an export reads at a time. More would take cores from the job.
 const PAGES_AHEAD: usize = 4;
 
@@ -98,10 +99,14 @@ type Bookmark<J> = (J, Vec<(WorkerId, Cursor)>);
 async fn more_moves<J: AsOf>(
     (job, mut unfinished): Bookmark<J>,
 ) -> Result<Option<(Feed, Bookmark<J>)>, J::Error> {
-    let Some((worker, from)) = unfinished.pop() else { return Ok(None) };
-    let Moves { rows, next, .. } =
-        job.ask_retained(worker, MOVES, (Some(from), LATER_ROWS)).await?;
-    unfinished.extend(next.map(|next| (worker, next)));
+    let next = unfinished.split_off(unfinished.len().saturating_sub(WORKERS_AT_A_TIME));
+    if next.is_empty() {
+        return Ok(None);
+    }
+    let questions = next.iter().map(|&(worker, from)| (worker, (Some(from), LATER_ROWS))).collect();
+    let shares: Vec<Moves> = job.ask_many_retained(MOVES, questions).await?;
+    unfinished.extend(next.iter().zip(&shares).filter_map(|(it, share)| Some((it.0, share.next?))));
+    let rows = shares.into_iter().flat_map(|share| share.rows).collect();
     Ok(Some((Feed { renames: Vec::new(), moves: rows }, (job, unfinished))))
 }
 
