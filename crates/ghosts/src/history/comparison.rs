@@ -31,6 +31,12 @@ pub struct Outcome {
     continues: Option<u64>,
 }
 
+impl Outcome {
+    fn alone(id: u64) -> Self {
+        Self { ring: Ring { id, size: 1 }, alias: None, continues: None }
+    }
+}
+
 pub struct Newcomer {
     /// 0 if it has moved here and lost its links on the way.
     pub slot: Slot,
@@ -100,7 +106,8 @@ impl<'a, 's> Comparison<'a, 's> {
     pub fn newcomers(&self, mut each: impl FnMut(Newcomer)) -> FixedBitSet {
         // The hash has a random seed.
         let mut arrivals = foldhash::HashMap::from_iter(self.journal.arrivals.iter().copied());
-        let mut slots = FixedBitSet::new();
+        let (mut slots, mut olds, mut outcomes) =
+            (FixedBitSet::new(), Recent::new(), Recent::new());
         let mut compare = |some: &[(Slot, Member, Member)]| {
             slots.grow(some.last().map_or(0, |it| it.0 as usize + 1));
             for (at, &(slot, old, new)) in some.iter().enumerate() {
@@ -112,11 +119,18 @@ impl<'a, 's> Comparison<'a, 's> {
                     continue;
                 }
                 let old = match old.tree {
-                    1.. if was_here => self.old(Node::new(Kind::Tree, old.tree)).map(|it| it.0),
+                    1.. if was_here => {
+                        olds.get(old.tree, |it| self.old(Node::new(Kind::Tree, it)).map(|it| it.0))
+                    }
                     _ => arrivals.remove(&new.id),
                 };
                 slots.insert(slot as usize);
-                let outcome = self.of_account(new.id, new.tree);
+                let outcome = match new.tree {
+                    0 => Outcome::alone(new.id),
+                    tree => outcomes
+                        .get(tree, |it| self.outcome(Node::new(Kind::Tree, it)))
+                        .expect("each tree has a ring"),
+                };
                 each(Newcomer { slot, account: new.id, tree: new.tree, old, new: outcome });
             }
         };
@@ -129,7 +143,7 @@ impl<'a, 's> Comparison<'a, 's> {
         let mut without_slots = Vec::from_iter(arrivals);
         without_slots.sort_unstable_by_key(|it| it.0);
         for (account, old) in without_slots {
-            let new = self.of_account(account, 0);
+            let new = Outcome::alone(account);
             each(Newcomer { slot: 0, account, tree: 0, old: Some(old), new });
         }
         slots
@@ -209,13 +223,6 @@ impl<'a, 's> Comparison<'a, 's> {
         (!is_same).then_some(Stayers { of: tree, old, new })
     }
 
-    fn of_account(&self, id: u64, tree: u32) -> Outcome {
-        match tree {
-            0 => Outcome { ring: Ring { id, size: 1 }, alias: None, continues: None },
-            _ => self.outcome(Node::new(Kind::Tree, tree)).expect("each tree has a ring"),
-        }
-    }
-
     fn outcome(&self, node: Node) -> Option<Outcome> {
         let (ring, alias) = follow(node, |it| Next::now(self.shard, it))?;
         let continues = |alias| self.continues.get(&alias).copied().unwrap_or(Some(ring.id));
@@ -227,6 +234,24 @@ impl<'a, 's> Comparison<'a, 's> {
             let changed = self.journal.has_node(it).then(|| self.old_nodes.get(&it.0)).flatten();
             changed.copied().unwrap_or_else(|| Next::now(self.shard, it))
         })
+    }
+}
+
+/// What was last found for some trees, since most accounts come and go in groups, or join a few large trees.
+struct Recent<V>([(u32, Option<V>); 256]);
+
+impl<V: Copy> Recent<V> {
+    fn new() -> Self {
+        Self([(0, None); 256])
+    }
+
+    #[inline]
+    fn get(&mut self, tree: u32, find: impl FnOnce(u32) -> Option<V>) -> Option<V> {
+        let entry = &mut self.0[usize::from(tree as u8)];
+        if entry.0 != tree {
+            *entry = (tree, find(tree));
+        }
+        entry.1
     }
 }
 
