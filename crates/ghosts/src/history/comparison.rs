@@ -112,7 +112,8 @@ impl<'a, 's> Comparison<'a, 's> {
             slots.grow(some.last().map_or(0, |it| it.0 as usize + 1));
             for (at, &(slot, old, new)) in some.iter().enumerate() {
                 if let Some((_, old, new)) = some.get(at + AHEAD) {
-                    [old.tree, new.tree].map(|it| self.shard.forest.prefetch_tree(Tier::Lower, it));
+                    self.shard.forest.prefetch_tree(Tier::Lower, old.tree);
+                    self.shard.forest.prefetch_tree(Tier::Lower, new.tree);
                 }
                 let was_here = old.is_at_home() && old.id == new.id;
                 if !new.is_at_home() || was_here && old.tree == new.tree {

@@ -18,7 +18,7 @@ const CANDIDATES: &str = "possible hubs";
 const SHARES: &str = "shares of degrees";
 
 /// About how many shares all workers give at a time. Tests take few, so that they need several turns.
-const SHARES_AT_A_TIME: u32 = if cfg!(debug_assertions) { 1 << 6 } else { 1 << 21 };
+const SHARES_AT_A_TIME: u32 = if cfg!(debug_assertions) { 1 << 9 } else { 1 << 21 };
 /// About how many ghosts may make their accounts candidates. Each worker is sent four bytes for each.
 const LARGE_GHOSTS: u64 = if cfg!(debug_assertions) { 1 << 4 } else { 1 << 16 };
 

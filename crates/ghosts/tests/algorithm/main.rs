@@ -6,5 +6,7 @@ mod census;
 mod every_shape;
 mod hops;
 mod increments;
+mod parts;
+mod racing;
 mod released;
 mod trial;
