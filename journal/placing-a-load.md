@@ -67,6 +67,20 @@ are segments → ghosts, and include the generator. Every digest was right.
 So a load is no quicker than it was, and `payments` is dearer. No function has over 6% of a profile. `late-graph` took
 2.6 s after its close at scale 0.01, against 3.2.
 
+One machine's share of scale 1 is scale 0.06 on four workers. It ran once, with mimalloc, and each step was timed by its
+thread's CPU clock. Cells are CPU-seconds / the longest step in ms / the most MiB in use.
+
+| Part | `ordinary` 8101 | `payments` |
+|---|--:|--:|
+| Staging, while the rows arrive | 7.3 / 73 / 1,005 | 18.8 / 71 / 2,331 |
+| Sorting, and building vertices | 4.2 / 44 / 1,736 | 6.3 / 36 / 2,412 |
+| The search, in 58 rounds | 6.7 / 36 / 1,775 | 22.6 / 48 / 2,340 |
+| Writing homes | 4.1 / 20 / 2,072 | 5.2 / 17 / 2,656 |
+| Storing the rows, in 17 and 56 rounds | 7.7 / 80 / 2,539 | 26.2 / 93 / 3,321 |
+| The repair | 3.6 / 70 / 2,727 | 19.9 / **456** / 4,758 |
+
+So memory peaks in the repair, and never in the load itself.
+
 ## Wrong guesses
 
 - **We expected the search to place worse than one thread.** It is better on all but one graph. We infer that a random
