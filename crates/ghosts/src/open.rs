@@ -8,7 +8,7 @@ use std::ops::Range;
 use crate::change::mix;
 use crate::directory::PREFETCHED;
 use crate::forest::Tier;
-use crate::graph::Vertex;
+use crate::graph::{Graph, Vertex};
 use crate::ids::{Home, Slot};
 use crate::message::{Arrival, Message};
 use crate::phase::{Context, Phase};
@@ -17,15 +17,14 @@ use crate::shard::Witness;
 /// A tree of `size` vertices that a sweep passes moves with a chance of `EFFORT / size`.
 const EFFORT: u64 = 6;
 
-/// To look at so many trees costs about as much as a message does.
-const TREES_A_MESSAGE: usize = 16;
+/// So many trees are swept together.
+const TREES: usize = 256;
 
 #[derive(Default)]
 pub struct Open {
     emptied: Vec<Slot>,
     /// The trees that the sweep has yet to look at.
     unswept: Range<u32>,
-    members: Vec<Slot>,
     /// The vertices whose home has changed, and whose links are still here.
     leaving: Vec<Slot>,
 }
@@ -35,39 +34,66 @@ impl Open {
         std::mem::take(&mut self.leaving)
     }
 
-    /// Returns how many vertices it has looked at.
-    fn offer_move(&mut self, number: u32, cx: &mut Context, out: &mut Vec<Message>) -> usize {
-        let (shard, members) = (&cx.shard, &mut self.members);
-        let tree = shard.forest.tree(Tier::Lower, number);
-        let is_lucky = || mix(tree.sum ^ cx.epoch.0) % u64::from(tree.size) < EFFORT;
-        if tree.shared == 0 || tree.size > cx.limits.moved || !is_lucky() {
-            return 0;
+    /// Offers a move to some more trees. Returns how many messages' worth that was.
+    fn sweep(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> usize {
+        let (forest, mut members) = (&cx.shard.forest, Vec::new());
+        let trees = self.unswept.by_ref().take(cx.limits.step.min(TREES));
+        for tree in trees.map(|it| forest.tree(Tier::Lower, it)) {
+            let is_lucky = || mix(tree.sum ^ cx.epoch.0) % u64::from(tree.size) < EFFORT;
+            if tree.shared > 0 && tree.size <= cx.limits.moved && is_lucky() {
+                members.push((0, tree.root));
+            }
         }
-        shard.forest.walk(Tier::Lower, number, members);
-        let (graph, size) = (shard.forest.graph(), members.len());
+        walk_together(forest.graph(), &mut members);
+        members.sort_by_key(|it| it.0);
+        members.iter().for_each(|it| cx.shard.prefetch_sharing(it.1));
+        members.chunk_by(|a, b| a.0 == b.0).for_each(|it| self.offer_move(it, cx, out));
+        1 + members.len()
+    }
+
+    /// Takes a tree's vertices, each with that tree.
+    fn offer_move(&mut self, members: &[(u32, Slot)], cx: &mut Context, out: &mut Vec<Message>) {
+        let (shard, graph) = (&cx.shard, cx.shard.forest.graph());
         let has_room = |home: &Home| cx.balance.has_room(*home);
-        let neighbour = members.iter().find_map(|&it| match graph.at(it).home() {
+        let neighbour = members.iter().find_map(|&(_, it)| match graph.at(it).home() {
             None => shard.ghosts(it).find(has_room),
             home => home.filter(has_room).filter(|_| shard.hubs.home(graph.at(it).id).is_none()),
         });
-        members.retain(|&it| graph.at(it).home().is_none());
-        let is_pinned = |&it: &Slot| graph.at(it).is(Vertex::HUB);
-        let Some(home) =
-            neighbour.filter(|_| !members.is_empty() && !members.iter().any(is_pinned))
-        else {
-            return size;
-        };
-        let accounts = Vec::from_iter(members.iter().map(|&it| graph.at(it).id));
-        let ring = shard.ring_of_tree(number);
-        for (&slot, &account) in members.iter().zip(&accounts) {
+        let is_pinned = members.iter().any(|it| graph.at(it.1).is(Vertex::HUB));
+        let Some(home) = neighbour.filter(|_| !is_pinned) else { return };
+        let (ring, mut accounts) = (shard.ring_of_tree(members[0].0), Vec::new());
+        for &(_, slot) in members {
+            let vertex = cx.shard.forest.graph().at(slot);
+            let (account, None) = (vertex.id, vertex.home()) else { continue };
             out.push(Message::Left { account, home: Some(home) });
             let others = cx.shard.ghosts(slot).filter(|&it| it != home);
             out.extend(others.map(|to| Message::Rehome { to, account, home }));
-            cx.shard.rehome(account, home, cx.history.journal());
+            cx.shard.rehome_slot(slot, home, cx.history.journal());
+            accounts.push(account);
+            self.leaving.push(slot);
         }
-        out.push(Message::Arrive(home, Box::new(Arrival { ring, accounts })));
-        self.leaving.append(members);
-        size
+        if !accounts.is_empty() {
+            out.push(Message::Arrive(home, Box::new(Arrival { ring, accounts })));
+        }
+    }
+}
+
+/// Adds all the vertices below these roots, and gives each its tree. The trees are small, so only a walk over many at
+/// once can fetch ahead.
+fn walk_together(graph: &Graph, members: &mut Vec<(u32, Slot)>) {
+    let mut done = 0;
+    while done < members.len() {
+        let group = done..members.len().min(done + PREFETCHED);
+        members[group.clone()].iter().for_each(|it| graph.prefetch_vertex(it.1));
+        members[group.clone()].iter().for_each(|it| graph.prefetch_list(it.1, 0));
+        members[group.clone()].iter().for_each(|it| graph.prefetch_neighbours(it.1));
+        done = group.end;
+        for at in group {
+            let slot = members[at].1;
+            members[at].0 = graph.at(slot).tree;
+            let children = graph.neighbours(slot).filter(|&it| graph.at(it).parent == slot);
+            members.extend(children.map(|it| (0, it)));
+        }
     }
 }
 
@@ -92,48 +118,30 @@ impl Phase for Open {
             cx.shard.free(&self.emptied[rest..], cx.history.journal(), out);
             return Some(self.emptied.drain(rest..).len());
         }
-        let first = self.unswept.next()?;
-        let mut done = 1 + self.offer_move(first, cx, out);
-        for _ in 1..TREES_A_MESSAGE {
-            done += self.unswept.next().map_or(0, |it| self.offer_move(it, cx, out));
-        }
-        Some(done)
+        (!self.unswept.is_empty()).then(|| self.sweep(cx, out))
     }
 
     fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, _: &mut Vec<Message>) {
         let (shard, journal) = (&mut cx.shard, cx.history.journal());
-        for group in messages.chunks(PREFETCHED) {
-            shard.directory.prefetch(group.iter().filter_map(|it| match *it {
-                Message::Left { account, .. } => Some(account),
-                _ => None,
-            }));
-            for message in group {
-                match *message {
-                    Message::Rehome { account, .. } => shard.prefetch_slot(account),
-                    Message::Arrive(_, ref it) => {
-                        it.accounts.iter().for_each(|&it| shard.prefetch_slot(it))
-                    }
-                    _ => {}
+        let (mut departures, mut homes) = (Vec::new(), Vec::new());
+        for message in messages {
+            match message {
+                Message::Left { account, home } => departures.push((account, home)),
+                Message::Rehome { account, home, .. } => homes.push((account, home)),
+                Message::Arrive(_, arrival) => {
+                    arrival.accounts.iter().for_each(|&it| journal.arrival(it, arrival.ring));
+                    homes.extend(arrival.accounts.iter().map(|&it| (it, shard.me())));
                 }
-            }
-            for message in group {
-                match *message {
-                    Message::Left { account, home } => {
-                        journal.departure(account, shard.directory.leave(account, home));
-                    }
-                    Message::Rehome { account, home, .. } => {
-                        _ = shard.rehome(account, home, journal)
-                    }
-                    Message::Arrive(_, ref arrival) => {
-                        for &account in &arrival.accounts {
-                            journal.arrival(account, arrival.ring);
-                            shard.rehome(account, shard.me(), journal);
-                        }
-                    }
-                    Message::Hub { account, home, .. } => shard.hubs.set(account, home),
-                    _ => unreachable!("no row is on its way as an epoch opens"),
-                }
+                Message::Hub { account, home, .. } => shard.hubs.set(account, home),
+                _ => unreachable!("no row is on its way as an epoch opens"),
             }
         }
+        for group in departures.chunks(PREFETCHED) {
+            shard.directory.prefetch(group.iter().map(|it| it.0));
+            for &(account, home) in group {
+                journal.departure(account, shard.directory.leave(account, home));
+            }
+        }
+        shard.rehome(&homes, journal);
     }
 }

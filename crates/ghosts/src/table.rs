@@ -71,6 +71,12 @@ impl<V: Copy + Default + PartialEq> Table<V> {
         self.parts.iter().map(|it| it.len).sum()
     }
 
+    #[cfg(test)]
+    pub fn entries(&self) -> impl Iterator<Item = (u64, V)> {
+        let entries = self.parts.iter().flat_map(|it| &it.entries).map(|it| (it.id, it.value));
+        entries.filter(|it| it.1 != V::default())
+    }
+
     pub fn bytes(&self) -> usize {
         self.parts.iter().map(|it| size_of_val(&it.entries[..])).sum()
     }

@@ -2,6 +2,7 @@
 
 use tidewater_dataflow::{Cells, Column, Locked, Scope, State};
 
+use crate::fetch::prefetch;
 use crate::ids::{ABSENT, Label, Slot};
 
 /// In place of a label: the account has several ghosts.
@@ -49,10 +50,9 @@ impl GhostLabels<'_> {
         self.only.get(slot as usize).is_none_or(|&it| it == 0)
     }
 
-    /// What to prefetch for a slot.
     #[inline]
-    pub fn cell(&self, slot: Slot) -> Option<&Label> {
-        self.only.get(slot as usize)
+    pub fn prefetch(&self, slot: Slot) {
+        prefetch(&self.only, slot as usize);
     }
 
     /// Replaces one worker's label, provided that it is `old`. Either may have the port [`ABSENT`].

@@ -5,6 +5,7 @@
 //!
 //! A shard knows nothing of frontiers. It may be given rows and ghosts' labels in any order, and repair at any time.
 
+mod edges;
 mod ghost_labels;
 mod sharing;
 mod slots;
@@ -14,6 +15,7 @@ mod witness;
 use std::sync::Arc;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use smallvec::SmallVec;
 use tidewater_dataflow::Scope;
 
 use self::ghost_labels::{GhostLabels, SavedGhostLabels};
@@ -146,6 +148,13 @@ impl Shard<'_> {
         self.derived.slots.prefetch(account);
     }
 
+    /// Fetches what a vertex has told others, and has heard from its ghosts.
+    #[inline]
+    pub fn prefetch_sharing(&self, slot: Slot) {
+        self.derived.sharing.prefetch(slot);
+        self.ghosts.prefetch(slot);
+    }
+
     /// On an account's home: every other worker that has one of its links, whatever the sign of its sum.
     pub fn ghosts(&self, slot: Slot) -> impl Iterator<Item = Home> {
         self.ghost_labels(slot).iter().map(|it| (it % self.saved.workers) as Home)
@@ -262,14 +271,22 @@ impl Shard<'_> {
         }
     }
 
-    /// Gives an account another home, as far as this shard's copy of it goes. It gets a vertex if that is here.
-    pub fn rehome(&mut self, account: u64, home: Home, witness: &mut impl Witness) -> Slot {
+    /// Gives accounts other homes, as far as this shard's copies of them go. Each gets a vertex if that is here.
+    pub fn rehome(&mut self, homes: &[(u64, Home)], witness: &mut impl Witness) {
+        for group in homes.chunks(GROUP) {
+            let slots = self.find_or_make(group.iter().map(|it| it.0), witness);
+            slots
+                .into_iter()
+                .zip(group)
+                .for_each(|(slot, it)| self.rehome_slot(slot, it.1, witness));
+        }
+    }
+
+    pub fn rehome_slot(&mut self, slot: Slot, home: Home, witness: &mut impl Witness) {
         let Derived { slots, sharing, .. } = &mut *self.derived;
         let home = Some(home).filter(|&it| it != self.saved.me);
-        let slot = slots.get_or_make(&mut self.forest, account, home, witness);
         sharing.rehome((&mut self.forest, &mut self.ghosts), slot, home, witness);
         slots.note_if_unused(&self.forest, slot);
-        slot
     }
 
     /// Sends on all the links of vertices whose accounts have moved, once every copy knows its new home.
@@ -287,7 +304,7 @@ impl Shard<'_> {
     }
 
     fn send_links_of(&mut self, near: Slot, witness: &mut impl Witness, out: &mut Vec<Message>) {
-        let ends = smallvec::SmallVec::<[_; 8]>::from_iter(self.forest.graph().ends(near));
+        let ends = SmallVec::<[_; 8]>::from_iter(self.forest.graph().ends(near));
         for (far, sum) in ends {
             let [a, b] = [near, far].map(|it| self.forest.graph().at(it));
             let (key, other) = if self.hubs.key_of(a.id, b.id) == a.id { (a, b) } else { (b, a) };
@@ -388,17 +405,9 @@ impl Shard<'_> {
 
     /// Hears of the labels of ghosts whose home is here: each account, with the old label and the new port.
     pub fn hear_from_ghosts(&mut self, news: &[(u64, Label, u32)], witness: &mut impl Witness) {
-        let Derived { slots, sharing, .. } = &mut *self.derived;
         for group in news.chunks(GROUP) {
-            group.iter().for_each(|it| slots.prefetch(it.0));
-            let mut found = [0; GROUP];
-            for (slot, it) in found.iter_mut().zip(group) {
-                *slot = slots.get_or_make(&mut self.forest, it.0, None, witness);
-            }
-            let found = &found[..group.len()];
-            let cells = found.iter().flat_map(|&it| [sharing.cell(it), self.ghosts.cell(it)]);
-            tidewater_dataflow::prefetch(cells.flatten());
-            found.iter().for_each(|&it| self.forest.prefetch_tree_of(it));
+            let found = self.find_or_make(group.iter().map(|it| it.0), witness);
+            let Derived { slots, sharing, .. } = &mut *self.derived;
             for (&slot, &(_, old, new)) in found.iter().zip(group) {
                 sharing.hear_from_ghost(
                     (&mut self.forest, &mut self.ghosts),
@@ -409,6 +418,23 @@ impl Shard<'_> {
                 slots.note_if_unused(&self.forest, slot);
             }
         }
+    }
+
+    /// The slots of up to [`GROUP`] accounts, with all fetched that a change to their sharing needs. One that is not here
+    /// gets a vertex at home.
+    #[inline]
+    fn find_or_make(
+        &mut self,
+        accounts: impl Iterator<Item = u64> + Clone,
+        witness: &mut impl Witness,
+    ) -> SmallVec<[Slot; GROUP]> {
+        accounts.clone().for_each(|it| self.prefetch_slot(it));
+        let slots =
+            accounts.map(|it| self.derived.slots.get_or_make(&mut self.forest, it, None, witness));
+        let slots = SmallVec::from_iter(slots);
+        slots.iter().for_each(|&it| self.prefetch_sharing(it));
+        slots.iter().for_each(|&it| self.forest.prefetch_tree_of(it));
+        slots
     }
 
     #[inline]

@@ -8,7 +8,9 @@
 
 use smallvec::SmallVec;
 
+use super::edges::Edges;
 use super::ghost_labels::GhostLabels;
+use crate::fetch::prefetch;
 use crate::forest::{Forest, Tier, Totals, Witness};
 use crate::graph::Vertex;
 use crate::ids::{ABSENT, FIRST_PORT, Home, IN_NO_TREE, Label, Slot};
@@ -34,39 +36,10 @@ pub struct Sharing {
     early: Map<(Slot, Label), SmallVec<[u32; 2]>>,
 }
 
-/// The edges between this shard's ports and any labels.
-#[derive(Default)]
-struct Edges {
-    /// How many accounts each two share. The top is told only whether that is zero.
-    counts: Map<(u32, Label), u32>,
-    /// The counts that have left zero or reached it, since the top was last told.
-    flips: Vec<(u32, Label, i8)>,
-}
-
-impl Edges {
-    #[inline]
-    fn count(&mut self, port: u32, label: Label, delta: i8, workers: u32) {
-        if port < FIRST_PORT || label < FIRST_PORT * workers {
-            return;
-        }
-        let mut entry = match self.counts.entry((port, label)) {
-            hashbrown::hash_map::Entry::Occupied(entry) => entry,
-            hashbrown::hash_map::Entry::Vacant(entry) => entry.insert_entry(0),
-        };
-        let old = *entry.get();
-        *entry.get_mut() = old.strict_add_signed(delta.into());
-        if old == 0 || *entry.get() == 0 {
-            self.flips.push((port, label, delta));
-        }
-        if *entry.get() == 0 {
-            entry.remove();
-        }
-    }
-}
-
 impl Sharing {
     pub fn of(forest: &Forest, ghosts: &GhostLabels, me: Home, workers: u32, giant: u32) -> Self {
-        let (told, doubted, lifted, free_ports, edges, early) = Default::default();
+        let (told, doubted, lifted, free_ports, early) = Default::default();
+        let edges = Edges::new(workers);
         let (me, trees) = (me.into(), vec![(Tier::Lower, 0); FIRST_PORT as usize]);
         let mut it = Self {
             me,
@@ -91,19 +64,19 @@ impl Sharing {
         it.free_ports = ports.filter(|&port| it.trees[port as usize].1 == 0).collect();
         it.told = (0..forest.graph().len()).map(|slot| it.port_of(forest, slot)).collect();
         for (&port, slot) in it.told.iter().zip(0..) {
-            ghosts.of(slot).iter().for_each(|&ghost| it.edges.count(port, ghost, 1, workers));
+            ghosts.of(slot).iter().for_each(|&ghost| it.edges.count(port, ghost, 1));
         }
         (1..forest.graph_of(Tier::Upper).len()).for_each(|slot| it.lift(forest, slot));
-        it.edges.flips = Vec::new();
+        it.edges.settle(|_, _, _| {});
         it
     }
 
     #[cfg(test)]
     pub fn check_against(&self, rebuilt: &Self) {
-        let told = |it: &Self, slot| it.cell(slot).copied().unwrap_or(ABSENT);
+        let told = |it: &Self, slot: u32| it.told.get(slot as usize).copied().unwrap_or(ABSENT);
         assert!((0..rebuilt.told.len() as u32).all(|it| told(self, it) == told(rebuilt, it)));
         assert!((0..self.ports()).all(|it| self.tree_of_port(it) == rebuilt.tree_of_port(it)));
-        assert!(self.edges.counts == rebuilt.edges.counts);
+        assert!(self.edges.is_like(&rebuilt.edges));
     }
 
     /// Any messages that are left over lead in a circle, back to the label that each ghost has.
@@ -119,10 +92,9 @@ impl Sharing {
         self.trees.len() as u32
     }
 
-    /// What to prefetch for a slot.
     #[inline]
-    pub fn cell(&self, slot: Slot) -> Option<&u32> {
-        self.told.get(slot as usize)
+    pub fn prefetch(&self, slot: Slot) {
+        prefetch(&self.told, slot as usize);
     }
 
     /// Notes a ghost that may have gained its first link or lost its last, though it is in no tree.
@@ -132,7 +104,7 @@ impl Sharing {
     }
 
     pub fn has_news(&self) -> bool {
-        !(self.doubted.is_empty() && self.edges.flips.is_empty())
+        !(self.doubted.is_empty() && self.edges.is_settled())
     }
 
     #[inline]
@@ -170,7 +142,7 @@ impl Sharing {
         witness: &mut impl Witness,
     ) {
         let port = std::mem::take(self.told(slot));
-        ghosts.of(slot).iter().for_each(|&it| self.edges.count(port, it, -1, self.workers));
+        ghosts.of(slot).iter().for_each(|&it| self.edges.count(port, it, -1));
         ghosts.clear(slot);
         forest.update(slot, witness, |it| {
             it.set(Vertex::SPARE, false);
@@ -195,8 +167,8 @@ impl Sharing {
             if !ghosts.replace(slot, old, new) {
                 return self.early.entry((slot, old)).or_default().push(port);
             }
-            self.edges.count(own, new, 1, workers);
-            self.edges.count(own, old, -1, workers);
+            self.edges.count(own, new, 1);
+            self.edges.count(own, old, -1);
             old = new;
             match self.take_early(slot, old) {
                 Some(next) => port = next,
@@ -242,19 +214,17 @@ impl Sharing {
         let mut moved = forest.take_moved(Tier::Lower);
         moved.append(&mut self.doubted);
         for group in moved.chunks(super::GROUP) {
-            let graph = forest.graph();
-            tidewater_dataflow::prefetch(group.iter().map(|&it| graph.at(it)));
-            let cells = group.iter().flat_map(|&it| [self.cell(it), ghosts.cell(it)]);
-            tidewater_dataflow::prefetch(cells.flatten());
+            for &slot in group {
+                forest.graph().prefetch_vertex(slot);
+                self.prefetch(slot);
+                ghosts.prefetch(slot);
+            }
+            group.iter().for_each(|&it| forest.prefetch_tree_of(it));
             group.iter().for_each(|&slot| self.publish_port(forest, ghosts, slot, out));
         }
-        let mut flips = std::mem::take(&mut self.edges.flips);
-        flips.sort_unstable();
-        for flips in flips.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
-            let delta = flips.iter().map(|it| i64::from(it.2)).sum::<i64>() as i8;
-            let (a, b) = (self.label(flips[0].0), flips[0].1);
-            top.extend((delta != 0).then_some(ToTop::Edge { a, b, delta }));
-        }
+        let (me, workers) = (self.me, self.workers);
+        self.edges
+            .settle(|port, b, delta| top.push(ToTop::Edge { a: port * workers + me, b, delta }));
     }
 
     fn publish_totals(
@@ -305,8 +275,8 @@ impl Sharing {
         self.lifted.resize(self.lifted.len().max(slot as usize + 1), [ABSENT; 2]);
         let old = std::mem::replace(&mut self.lifted[slot as usize], new);
         if old != new {
-            self.edges.count(old[0], self.label(old[1]), -1, self.workers);
-            self.edges.count(new[0], self.label(new[1]), 1, self.workers);
+            self.edges.count(old[0], self.label(old[1]), -1);
+            self.edges.count(new[0], self.label(new[1]), 1);
         }
     }
 
@@ -325,8 +295,8 @@ impl Sharing {
             out.push(Message::Ghost { to, account: vertex.id, old: self.label(old), new });
         } else {
             for &ghost in ghosts.of(slot) {
-                self.edges.count(old, ghost, -1, self.workers);
-                self.edges.count(new, ghost, 1, self.workers);
+                self.edges.count(old, ghost, -1);
+                self.edges.count(new, ghost, 1);
             }
         }
     }
