@@ -171,7 +171,7 @@ impl Parts {
         for (place, contents) in self.contents.iter().enumerate() {
             let &Contents::Tree(tree) = contents else { continue };
             let it = shard.forest.tree(Tier::Lower, tree);
-            if self.settled[place].accounts == u64::from(it.size) {
+            if self.settled[place].accounts == it.accounts {
                 self.settled[place].least = it.least;
             } else {
                 trees.push(tree);

@@ -18,7 +18,6 @@ use crate::shard::Shard;
 
 #[derive(Clone)]
 pub struct SavedHistory {
-    workers: u32,
     pub(super) limits: Limits,
     /// The journal of the last epoch to have begun.
     open: State<(), Journal>,
@@ -46,7 +45,6 @@ impl SavedHistory {
             scope.keyed_with(name, Placement::Local, Packing::one_by_one())
         }
         Self {
-            workers: scope.workers(),
             limits,
             open: scope.keyed_with("open journal", Placement::Local, Packing::one_by_one()),
             old_slots: by_epoch(scope, "journals of slots"),
@@ -92,10 +90,8 @@ impl History<'_> {
     pub fn begin_epoch(&mut self, epoch: Epoch, shard: &Shard) {
         let last = self.open.remove(&());
         last.as_ref().inspect(|it| self.seal(it, shard));
-        self.open.insert(
-            (),
-            last.unwrap_or_default().reused(epoch, self.saved.workers, self.saved.limits.giant),
-        );
+        self.open
+            .insert((), last.unwrap_or_default().reused(epoch, shard, self.saved.limits.giant));
         self.saved.expire(epoch);
     }
 
@@ -114,7 +110,7 @@ impl History<'_> {
         };
         saved.feed_rows.lock().insert(first, Shared(feed.into()));
         saved.bounds.lock().insert((), (first, first));
-        self.open.insert((), Journal::default().reused(epoch, saved.workers, saved.limits.giant));
+        self.open.insert((), Journal::default().reused(epoch, shard, saved.limits.giant));
     }
 
     /// The journal of the epoch at work.

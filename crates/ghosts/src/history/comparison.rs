@@ -19,7 +19,7 @@ use crate::top::Verdict;
 
 /// So many slots ahead are fetched.
 const AHEAD: usize = 16;
-/// Without a journal, so many slots are read at a time.
+/// So many added slots are read at a time.
 const NEW_AT_A_TIME: u32 = 1 << 12;
 
 /// A ring as the epoch has left it.
@@ -58,7 +58,7 @@ pub struct Stayers {
 pub struct Comparison<'a, 's> {
     pub shard: &'a Shard<'s>,
     pub(super) journal: &'a Journal,
-    /// The slots and the nodes that have changed, in ascending order, with what they held. Slots also have what they
+    /// The old slots and the nodes that have changed, in ascending order, with what they held. Slots also have what they
     /// hold now.
     pub(super) slots: Vec<(Slot, Member, Member)>,
     pub(super) nodes: Vec<(Node, Next)>,
@@ -136,8 +136,8 @@ impl<'a, 's> Comparison<'a, 's> {
             }
         };
         compare(&self.slots);
-        let end = if self.journal.has_a_past { 0 } else { self.shard.forest.graph().len() };
-        for first in (1..end).step_by(NEW_AT_A_TIME as usize) {
+        let (start, end) = (self.journal.added.start, self.shard.forest.graph().len());
+        for first in (start..end).step_by(NEW_AT_A_TIME as usize) {
             let new = |slot| (slot, Member::default(), Member::now(self.shard, slot));
             compare(&Vec::from_iter((first..end.min(first + NEW_AT_A_TIME)).map(new)));
         }

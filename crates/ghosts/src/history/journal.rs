@@ -4,6 +4,7 @@
 //! is over.
 
 use std::io::{Read, Result, Write};
+use std::ops::Range;
 use std::sync::{Arc, OnceLock};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,7 +18,7 @@ use crate::forest::{self, Tier, Tree};
 use crate::graph::Vertex;
 use crate::ids::{Home, Slot};
 use crate::look_up::Ring;
-use crate::shard;
+use crate::shard::{self, Shard};
 use crate::top::Verdict;
 
 #[derive(Clone, Default)]
@@ -29,7 +30,9 @@ pub struct Journal {
     pub(super) has_a_past: bool,
     /// How many changes to links the last epoch had here.
     pub(super) last_changes: u64,
-    /// What each slot and node held when the epoch began, if it has been written since.
+    /// The slots that the epoch has added to the shard. They held nothing, so a load need not note them.
+    pub(super) added: Range<Slot>,
+    /// What each other slot and node held when the epoch began, if it has been written since.
     pub(super) slots: Vec<(Slot, Member)>,
     pub(super) nodes: Vec<(Node, Next)>,
     /// Which those are: first the slots, and then the nodes of each kind.
@@ -60,7 +63,7 @@ impl LinkChange {
 
 impl Journal {
     /// An empty one for `epoch`, in the memory of this one.
-    pub(super) fn reused(mut self, epoch: Epoch, workers: u32, giant: u32) -> Self {
+    pub(super) fn reused(mut self, epoch: Epoch, shard: &Shard, giant: u32) -> Self {
         fn emptied<T>(mut log: Vec<T>) -> Vec<T> {
             let room = 2 * log.len();
             log.clear();
@@ -69,10 +72,12 @@ impl Journal {
         }
         self.slots.iter().for_each(|it| self.noted[0].remove(it.0 as usize));
         self.nodes.iter().for_each(|it| self.noted[it.0.kind() as usize].remove(it.0.index() as _));
+        let first_added = shard.forest.graph().len().max(1);
         Self {
             epoch,
-            workers,
+            workers: shard.workers(),
             giant,
+            added: first_added..first_added,
             has_a_past: epoch > Epoch(0),
             last_changes: self.links.len() as u64,
             slots: emptied(self.slots),
@@ -91,8 +96,8 @@ impl Journal {
     }
 
     /// Each slot that has been given another account, home, tree or number of ghosts, and perhaps some others.
-    pub fn changed_slots(&self) -> impl ExactSizeIterator<Item = Slot> {
-        self.slots.iter().map(|it| it.0)
+    pub fn changed_slots(&self) -> impl Iterator<Item = Slot> {
+        self.slots.iter().map(|it| it.0).chain(self.added.clone())
     }
 
     /// Each change to a link's sum so far, once, without the links that have only moved.
@@ -108,7 +113,7 @@ impl Journal {
 
     #[inline]
     pub(super) fn has_slot(&self, slot: Slot) -> bool {
-        self.noted[0].contains(slot as usize)
+        slot >= self.added.start || self.noted[0].contains(slot as usize)
     }
 
     #[inline]
@@ -139,6 +144,8 @@ impl forest::Witness for Journal {
     fn slot(&mut self, tier: Tier, slot: Slot, before: &Vertex) {
         if tier == Tier::Upper {
             self.note(Node::new(Kind::UpperSlot, slot), || Next::of_upper_slot(before));
+        } else if slot >= self.added.start {
+            self.added.end = self.added.end.max(slot + 1);
         } else if self.is_news(0, slot) {
             self.slots.push((slot, Member::of(before)));
         }
@@ -188,6 +195,7 @@ impl shard::Witness for Journal {
 #[derive(BorshSerialize, BorshDeserialize)]
 struct Packed {
     head: (Epoch, u32, u32, bool, u64),
+    added: Range<Slot>,
     slots: Table<4>,
     nodes: Table<3>,
     links: Table<3>,
@@ -203,6 +211,7 @@ impl BorshSerialize for Journal {
         let link = |it: &LinkChange| [it.ends[0].into(), it.ends[1].into(), fold_sign(it.code)];
         let packed = Packed {
             head: (self.epoch, self.workers, self.giant, self.has_a_past, self.last_changes),
+            added: self.added.clone(),
             slots: Table::new(self.slots.iter().map(slot)),
             nodes: Table::new(self.nodes.iter().map(node)),
             links: Table::new(self.links.iter().map(link)),
@@ -216,7 +225,7 @@ impl BorshSerialize for Journal {
 
 impl BorshDeserialize for Journal {
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
-        let Packed { head, slots, nodes, links, departures, arrivals, giants } =
+        let Packed { head, added, slots, nodes, links, departures, arrivals, giants } =
             Packed::deserialize_reader(reader)?;
         let (epoch, workers, giant, has_a_past, last_changes) = head;
         let link =
@@ -227,6 +236,7 @@ impl BorshDeserialize for Journal {
             giant,
             has_a_past,
             last_changes,
+            added,
             links: links.rows().map(link).collect(),
             departures: departures.rows().map(|[it, home]| (it, home as Home)).collect(),
             arrivals: arrivals.rows().map(|[it, id, size]| (it, Ring { id, size })).collect(),

@@ -36,7 +36,16 @@ pub struct Sources {
 impl Sources {
     pub fn as_of(&self, epoch: Epoch, reads: Reads) -> Past<'_> {
         let (held, work, later) = Default::default();
-        Past { sources: self, epoch, reads, held, work, later, open: epoch.next() }
+        Past {
+            sources: self,
+            epoch,
+            reads,
+            held,
+            work,
+            later,
+            open: epoch.next(),
+            slots: Slot::MAX,
+        }
     }
 
     /// Has the worker answer a question about the output as of an epoch.
@@ -61,6 +70,8 @@ pub struct Past<'a> {
     /// The sealed journals after `epoch` and before `open`, oldest first.
     pub later: Vec<Later>,
     open: Epoch,
+    /// No slot from this one on existed as of `epoch`.
+    slots: Slot,
 }
 
 pub struct Later {
@@ -81,8 +92,12 @@ impl<'a> Past<'a> {
             while self.open < end {
                 let (epoch, slots) = (self.open, old_slots.get(&self.open).map(|it| it.0.clone()));
                 let later = Later { epoch, slots, logs: logs.get(&epoch).map(|it| it.0.clone()) };
+                self.slots = later.slots.as_ref().map_or(self.slots, |it| it.count.min(self.slots));
                 self.later.extend((later.slots.is_some() || later.logs.is_some()).then_some(later));
                 self.open = epoch.next();
+            }
+            if history.open().epoch > self.epoch {
+                self.slots = self.slots.min(history.open().added.start);
             }
             self.held = (end == history.open().epoch).then_some((history, shard));
         }
@@ -195,6 +210,8 @@ impl<'a> Past<'a> {
             self.when_opened(slots, Member::now, Journal::has_slot, |it| &it.slots, |it| it)?;
         self.spend(self.later.len() * slots.len().min(STEP) * SCATTERED);
         self.old_slots().rev().for_each(|it| it.undo(slots, &mut members));
+        let added = (0..slots.len()).rev().take_while(|&it| slots.at(it) >= self.slots);
+        added.for_each(|it| members[it] = Member::default());
         Some(members)
     }
 
@@ -239,8 +256,8 @@ impl<'a> Past<'a> {
 
     /// All slots, a page at a time.
     pub fn pages(&mut self) -> Option<Vec<Range<u32>>> {
-        let count = self.present()?.0.forest.graph().len() as u32;
-        Some(self.in_pages(count))
+        let count = self.present()?.0.forest.graph().len();
+        Some(self.in_pages(count.min(self.slots)))
     }
 
     /// The same for the lower trees.

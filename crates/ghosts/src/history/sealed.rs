@@ -8,10 +8,13 @@ use super::comparison::Comparison;
 use super::facts::{Member, Next};
 use super::keys::Keys;
 use super::table::{Table, fold_sign};
+use crate::ids::Slot;
 
 /// What slots held before the epoch, in ascending order.
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct OldSlots {
+    /// How many there were.
+    pub count: Slot,
     /// `[slot, tree, role]`, where either has changed.
     standings: Table<3>,
     /// `[slot, account]`, where that has left the slot.
@@ -36,9 +39,15 @@ impl OldSlots {
             slots.clone().filter(|(_, old, new)| (old.tree, old.role) != (new.tree, new.role));
         let left =
             slots.filter(|(_, old, new)| old.account().is_some_and(|it| Some(it) != new.account()));
-        (!comparison.slots.is_empty()).then(|| Self {
-            standings: Table::new(changed.map(|it| [it.0, it.1.tree, it.1.role].map(u64::from))),
-            accounts: Table::new(left.map(|it| [it.0.into(), it.1.id])),
+        let count = comparison.journal.added.start;
+        (!comparison.slots.is_empty() || count < comparison.shard.forest.graph().len()).then(|| {
+            Self {
+                count,
+                standings: Table::new(
+                    changed.map(|it| [it.0, it.1.tree, it.1.role].map(u64::from)),
+                ),
+                accounts: Table::new(left.map(|it| [it.0.into(), it.1.id])),
+            }
         })
     }
 

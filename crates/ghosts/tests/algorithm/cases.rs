@@ -1,7 +1,7 @@
 //! Particular graphs, and small random ones.
 
 use proptest::prelude::*;
-use tidewater_dataflow::Epoch;
+use tidewater_dataflow::{Epoch, Horizons};
 use tidewater_ghosts::Limits;
 use tidewater_workload::{Change, Part, Recipe, Shape, Workload};
 
@@ -180,4 +180,27 @@ fn the_feed_of_a_large_split_stays_right_while_its_accounts_move_on() {
     }
     assert!(trial.look_ups_are_right(1).is_err(), "the journals are kept only for the feed");
     trial.feed_is_right(1).unwrap();
+}
+
+/// The journals are counted, so a load in a later epoch would otherwise push the epochs before it out of `keep_bytes`.
+#[test]
+fn the_history_of_a_late_load_takes_few_bytes_for_each_account() {
+    const ACCOUNTS: u64 = 20_000;
+    let mut trial = Trial::new(1, 1, 0);
+    trial.run.set_horizons(|latest| {
+        let mut horizons = Horizons::behind(latest);
+        horizons.wanted = Some((Epoch(0), 10 * ACCOUNTS));
+        horizons
+    });
+    let accounts = |first| Vec::from_iter(first..first + ACCOUNTS);
+    trial.epoch(&[add(1, 2)], Ending::Finish);
+    trial.epoch(&chain(&accounts(10)), Ending::Restart);
+    (0..50).for_each(|_| _ = trial.run.finish_epoch());
+    trial.look_ups_are_right(0).unwrap();
+
+    // A second one is too much, so the oldest epochs give way.
+    let second = chain(&accounts(2 * ACCOUNTS));
+    trial.run.feed(tidewater_ghosts::LINKS, &crate::parts::rows(&second));
+    (0..3).for_each(|_| _ = trial.run.finish_epoch());
+    assert!(trial.look_ups_are_right(0).is_err());
 }
