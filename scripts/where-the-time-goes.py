@@ -133,8 +133,7 @@ def load_phases(start: float, end: float) -> list[Phase]:
     return [
         ("Load: stored and closed", lambda it: it.when("closed_epochs", 1)),
         ("Load: computed", worker_of(start, end)),
-        ("Load: announced", lambda it: it.when("announced_epochs", 1)),
-        ("Load: saved", lambda it: it.when("checkpointed_epochs", 1)),
+        ("Load: saved and announced", lambda it: it.when("announced_epochs", 1)),
     ]
 
 
@@ -156,9 +155,9 @@ def recovery_phases(survivors: Machines, fault: float) -> tuple[list[Phase], flo
 
 
 def fastest_link(machines: Machines) -> float:
-    """Bytes a second that the median machine has been seen to send, over two seconds."""
+    """The most bytes a second that any machine has been seen to send, over two seconds."""
     pairs = (zip(it.samples, it.samples[4:], strict=False) for it in machines.values())
-    return statistics.median(max((b["sent"] - a["sent"]) / (b["at"] - a["at"]) for a, b in it) for it in pairs)
+    return max((b["sent"] - a["sent"]) / (b["at"] - a["at"]) for it in pairs for a, b in it)
 
 
 def print_costs(machines: Machines, start: float, end: float, changes: float) -> None:

@@ -19,7 +19,6 @@ const LONGEST_MICROS: u64 = 20_000_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Phase {
-    Closed,
     Fed,
     Iteration(u64),
     Complete,
@@ -88,7 +87,6 @@ fn finishes(merged: &Merged, start: u64) -> BTreeMap<Phase, Vec<(u64, u64)>> {
     for (node, event) in merged.all().filter(|it| it.1.epoch == merged.epoch) {
         let is_member = Some(root_of(node)) == winner;
         let phase = match (event.kind, event.label) {
-            (Kind::Mark, "closed") => Phase::Closed,
             (Kind::Mark, "announced") => Phase::Announced,
             (Kind::Mark, "fed") if is_member => Phase::Fed,
             (Kind::Mark, "complete") if is_member => Phase::Complete,
