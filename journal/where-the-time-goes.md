@@ -2,14 +2,119 @@
 
 **Measuring and testing.** One table for each run at full size: the time beside its limit, the long tail, and the waits.
 
-## The first question
+`scripts/where-the-time-goes.py FOLDER` prints these tables from a run of `scripts/machine-bench.py`. All machines were
+virtual, with 4 cores, and shared their hosts. Four more fed them. Traffic went through tunnels that use those cores,
+and processors differ by up to a factor of two. Each row is one run.
 
-Before the job is replaced: on 128 machines with default settings, which costs of an epoch, a load and a recovery lie
-outside the job's algorithm, and so will remain? Local nodes have neither the cost of a packet nor stolen time, and a
-smaller cluster has neither the ledger's 128 votes nor the wait for the slowest of 52.
+- **A phase of an epoch** is read from [the traces](epoch-trace.md), on the replica that finished first. Its shares are
+  of each machine's time, from when 90% had finished the phase before until 90% had finished this one. A machine counts
+  as computing if any of its threads is. Otherwise it waits *for a core*, *for a message* that is on its way, or *for
+  others* that have yet to send one.
+- **A phase of a load or a recovery** is read from samples of each machine. Its shares are of all four cores. *Sending*
+  includes the kernel's network and the tunnels. A machine has *computed* or *fetched* once it has done 95% of its part.
+- **The last machine** counts as *stolen* if its host withheld a third of the time that it asked for.
 
-## The second question
+## Segments on 128 machines
 
-What does an epoch that is on time cost outside the job, and do many small replicas shorten its tail? Today's job at
-scale 0.3 stands in for a job of a third of its cost. Whether a replica of quiet machines can be found, and what seven
-replicas cost the takers of input, depend on having all 128.
+Before the job is replaced: with default settings, which costs of an epoch, a load and a recovery lie outside the job's
+algorithm, and so will remain? Local nodes have neither the cost of a packet nor stolen time, and a smaller cluster has
+neither the ledger's 128 votes nor the wait for the slowest of 52.
+
+Both runs are of `7501e45b` in the `quick` profile, on `ordinary` at scale 1 with the fresh seed 39729. There were two
+replicas of 52 members and 512 workers. All 62 digests were right. **The first run fell behind from epoch 14,** and was
+15 s behind when we froze 63 machines. Its traces were of little use, since one very late epoch took the room of all the
+others. So we ran 12 epochs again on other machines.
+
+| What | Took | Limit | How the limit is counted |
+|---|--:|--:|---|
+| 36 epochs: p50 / p99 / worst, ms (36 over 300) | 2,304 / 15,764 / 15,764 | 17 | 15 hops of 1 ms, 2 syncs of 1 ms, and 3% of 2.1M changes at 0.9 µs on a replica's 208 cores |
+| The second run, 12 epochs: p50 / p99 / worst, ms (5 over 300) | 273 / 457 / 457 | 17 | The same |
+| The load, s | 52.1 | 0.5 | The longer of 169M rows at 0.4 µs on those cores, and 34 bytes a row for the log and for each replica, at the 265 MB/s seen on a link |
+| The stall after freezing 63, s | 9.6 | 1.2 | Fetching a checkpoint of 21.4 GB over 65 such links |
+
+The epochs' phases are from six epochs of the second run, which took 247 to 473 ms. Iteration 0 compacts, 1 applies and
+5 solves. The last column counts epochs.
+
+| Phase, median ms | 50% | 90% | all | computing | sending | disk | for a core | for a message | for others | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| fed | 24.1 | 33.1 | 62.8 | 46% | 5% | 9% | 15% | 24% | 1% | stolen 5, waiting 1 |
+| iteration 0 | 62.3 | 81.7 | 111.1 | 54% | 4% | 1% | 19% | 22% | 0% | stolen 4, waiting 2 |
+| iteration 1 | 178.8 | 190.8 | 198.3 | 16% | 5% | 5% | 17% | 47% | 11% | stolen 2, waiting 4 |
+| iteration 5 | 299.3 | 318.5 | 333.8 | 24% | 3% | 6% | 7% | 32% | 28% | stolen 2, disk 1, waiting 3 |
+| complete | 377.5 | 378.9 | 403.9 | 11% | 1% | 8% | 5% | 34% | 41% | stolen 3, waiting 3 |
+| announced | 406.6 | 456.4 | 510.8 | 56% | 2% | 5% | 12% | 17% | 7% | stolen 4, work 2 |
+
+| Critical path, mean ms | in all | computing | descheduled | queued | resting | in flight | syncing |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| store | 1.7 | 0.5 | 0.0 | 0.1 | 0.1 | 0.9 | 0.0 |
+| close | 3.9 | 0.5 | 0.0 | 0.1 | 0.1 | 2.1 | 1.0 |
+| compute | 325.0 | 57.8 | 46.4 | 52.8 | 6.5 | 161.5 | 0.0 |
+| announce | 48.9 | 3.5 | 2.1 | 8.7 | 0.3 | 30.4 | 4.0 |
+| in all | 379.5 | 62.3 | 48.6 | 61.7 | 6.9 | 194.9 | 5.1 |
+
+The load and the recovery are from the first run.
+
+| Phase, s | Machines | 50% | 90% | all | computing | sending | disk | stolen | idle | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Load: stored and closed | 128 | 20.6 | 20.8 | 20.9 | 14% | 17% | 6% | 17% | 45% | Node 14: its host took 35% of the time that it asked for |
+| Load: computed | 127 | 38.6 | 40.0 | 40.5 | 15% | 15% | 1% | 9% | 60% | Node 44: waiting for others |
+| Load: saved and announced | 128 | 52.1 | 52.3 | 52.3 | 3% | 8% | 2% | 7% | 80% | Node 114: waiting for others |
+| Recovery: in a new generation | 61 | 2.4 | 2.6 | 2.7 | 6% | 8% | 1% | 4% | 81% | Node 53: more work, 2.2 times the median's CPU |
+| Recovery: state fetched | 61 | 4.1 | 5.0 | 5.7 | 32% | 32% | 4% | 8% | 24% | Node 24: waiting for others |
+| Recovery: announced | 65 | 9.6 | 9.8 | 9.8 | 24% | 22% | 1% | 5% | 48% | Node 47: waiting for others |
+
+The second run's CPU, summed over all machines and both replicas:
+
+| µs of CPU a change | In all | `pool` | not the node's | `peers` | `control` | `disk` | `flush` | `state` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| By thread | 89.4 | 32.0 | 31.8 | 8.4 | 5.5 | 4.9 | 3.8 | 1.4 |
+
+### What will remain
+
+- **The machines mostly wait, and for messages.** Half of the critical path is in flight: 59 messages at 3.3 ms each.
+  A message of records takes about 2 ms at p50, 7 at p90 and 20 at p99.
+- **The last machine is usually one whose host steals its time.** The median machine lost 7%, one in ten 29%, and the
+  worst 51%. One such machine held a quarter of the mean path.
+- **The input and the ledger are a fifth of an epoch.** Members have the last input after 24 to 33 ms, and the median
+  node announces 29 ms after the epoch is complete.
+- **The kernel and the tunnels cost as much CPU as the workers.** A machine with no workers is about a fifth busy.
+- **A load leaves 60% of the cores idle** once it is stored, and is about a hundred times its limit.
+
+## Many small replicas
+
+What does an epoch that is on time cost outside the job, and do many small replicas shorten its tail? Segments at scale
+0.3 stood in for a job of a third of the cost. Whether a replica of quiet machines can be found, and what seven replicas
+cost the takers of input, depend on having all 128.
+
+These runs are of `487f0a1e` in the `quick` profile, with seed 39729, on the same machines. All 140 digests were right.
+
+| Replicas × members | Workers | p50 / worst of 70, ms | Messages on the path | In flight, ms | Load, s |
+|---|--:|--:|--:|--:|--:|
+| 7 × 18 | 64 | 174 / 236 | 32 | 96 | 21 |
+| 3 × 35 to 43 | 136 | 197 / 279 | 52 | 122 | 17 |
+
+In one epoch, the first five replicas finished after 154, 185, 206, 225 and 231 ms. Machines that lost 70% of
+their time stayed members, since a replica of under 24 nodes had no spares.
+
+## Ghosts on 16 machines
+
+Does the new job keep up at scale 1 on one replica of 16 machines, and what limits it? Does it help to keep the threads
+that pass messages on one core, so that fewer idle virtual cores must be woken? No local run has the memory for that
+graph, or such cores.
+
+**Its first version did not keep up, because of the top.** This was a job with digests only, on seed 8101 with 64
+workers. All 38 digests were right. The first two epochs took 272 and 297 ms, and the next ten 1.4 s each.
+
+| CPU in five traced epochs, ms | Applying | Solving |
+|---|--:|--:|
+| The top | 174 to 436 | 73 to 217 |
+| The median shard | 29 to 118 | 1 to 3 |
+| The busiest shard | 60 to 227 | 3 to 9 |
+
+- The top's machine held 65% of the critical path, and the machines were 55% idle. All workers together took 7.5 µs a
+  change, and sent 71 bytes. Checkpoints sent 336.
+- **One slow machine holds up a save.** The median machine had sent its part of the load's save after 12 s, and one
+  that lost half of its time took 32. At scale 0.3, one that lost two thirds made the load take 105 s.
+- **Keeping those threads on one core showed no clear gain.** The settings changed every 5 s in that second run, and
+  each had about 14 epochs. The median was 301 ms without it and 288 with it. It was 310 with the workers also kept off
+  that core. The last batch was acknowledged after 51, 41 and 46 ms.

@@ -87,5 +87,9 @@ def sampling(path: Path, process: int | None = None, metrics: Callable[[], str] 
 
 
 def read(path: Path) -> list[Sample]:
-    with gzip.open(path, "rt") as file:
-        return [json.loads(line) for line in file]
+    """The whole samples in a file, which may have been cut short."""
+    samples = []
+    with gzip.open(path, "rt") as file, contextlib.suppress(EOFError):
+        for line in file:
+            samples.append(json.loads(line))
+    return samples

@@ -207,12 +207,14 @@ def checked_epochs(options: argparse.Namespace) -> list[Record]:
     slowest = [max(it, key=lambda it: it["latency_ms"]) for it in epochs]
     verdict = "The digests were not checked."
     if not options.no_check:
-        check = subprocess.run([options.program, "check", "--json", *parts], capture_output=True, text=True, check=False)
+        check = subprocess.run(
+            [options.program, "check", "--json", *parts], capture_output=True, text=True, check=False
+        )
         last = json.loads((check.stdout.splitlines() or ["{}"])[-1])
         verdict = f"Of {last.get('checked', 0)} digests checked, {last.get('wrong', 0)} were wrong."
         verdict += f" {check.stderr.strip()}" if check.returncode else ""
     recipe = records[0][0]["recipe"]
-    print(f"`{recipe['shape']}` at scale {recipe['scale']:g} and rate {recipe['rate']:g}, seed {recipe['seed']}. {verdict}")
+    print("`{shape}` at scale {scale:g} and rate {rate:g}, seed {seed}.".format_map(recipe), verdict)
     return [it | {"is_burst": records[0][0]["burst"]} for it in slowest]
 
 
