@@ -140,7 +140,7 @@ impl Level<'_> {
 
     #[inline]
     pub fn prefetch_tree(&self, tree: u32) {
-        prefetch(&self.trees, tree as usize);
+        self.trees.prefetch_to_write(tree);
         prefetch(&self.trees, tree as usize + 1);
     }
 

@@ -168,6 +168,31 @@ impl<'a> Forest<'a> {
         self.level(tier).prefetch_tree(tree);
     }
 
+    /// Fetches the lower vertices of links that will change. A pair whose second is 0 will be weighed.
+    #[inline]
+    pub fn prefetch_to_change(&self, pairs: &[[u32; 2]]) {
+        for &[a, b] in pairs {
+            self.lower.graph.prefetch_to_write(a);
+            match b {
+                0 => self.lower.weights.prefetch_to_write(a),
+                _ => self.lower.graph.prefetch_to_write(b),
+            }
+        }
+    }
+
+    /// Fetches what else the changes will write, once those vertices have come.
+    #[inline]
+    pub fn prefetch_surroundings(&self, pairs: &[[u32; 2]]) {
+        for &[a, b] in pairs {
+            if b == 0 {
+                self.lower.prefetch_tree_of(a);
+            } else {
+                self.lower.graph.prefetch_list(a, b);
+                self.lower.graph.prefetch_list(b, a);
+            }
+        }
+    }
+
     /// Replaces `members` with a tree's vertices.
     pub fn walk(&self, tier: Tier, tree: u32, members: &mut Vec<u32>) {
         members.clear();
@@ -299,6 +324,10 @@ impl<'a> Forest<'a> {
     /// The trees that finished repairs have changed, each with its own totals before that.
     pub fn take_touched(&mut self, tier: Tier) -> Vec<(u32, Totals)> {
         take(&mut self.level_mut(tier).work.touched)
+    }
+
+    pub fn forget_touched(&mut self) {
+        [&mut self.lower, &mut self.upper].into_iter().for_each(|it| it.work.touched.clear());
     }
 
     /// The vertices, shared now or before, that may have another tree or home, or have begun or ceased to be shared.

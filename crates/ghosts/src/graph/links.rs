@@ -123,6 +123,11 @@ impl Graph<'_> {
         prefetch(&self.vertices, slot as usize);
     }
 
+    #[inline]
+    pub fn prefetch_to_write(&self, slot: u32) {
+        self.vertices.prefetch_to_write(slot);
+    }
+
     /// Fetches the part of a vertex's list that would have `far`.
     #[inline]
     pub fn prefetch_list(&self, slot: u32, far: u32) {
@@ -130,7 +135,7 @@ impl Graph<'_> {
         if it.class() > 0 {
             let room = 1 << it.class();
             let offset = if room > SCANNED { start(far, room) } else { 0 };
-            prefetch(&self.lists, it.ends[0] as usize + offset);
+            self.lists.prefetch_to_write(it.ends[0] + offset as u32);
         }
     }
 

@@ -19,6 +19,9 @@ struct Holder {
 struct Alias {
     /// Its ring when the last epoch ended, if that was a giant.
     told: Option<Ring>,
+    /// The old giant that most of its accounts were in, by a majority vote, and about how many were.
+    origin: u64,
+    votes: u64,
     /// In order of worker.
     holders: Vec<Holder>,
 }
@@ -27,19 +30,15 @@ struct Alias {
 pub struct Aliases {
     aliases: HashMap<u32, Alias, FixedState>,
     /// About how many accounts have gone from each old giant to each new one, by their names.
-    flows: BTreeMap<(u64, u64), i64>,
+    flows: BTreeMap<(u64, u64), u64>,
     /// The old giant that each new one continues, and the names of those old ones.
     continues: BTreeMap<u64, u64>,
     continued: BTreeSet<u64>,
 }
 
 impl Aliases {
-    /// The giant that a tree was in when the last epoch ended.
-    pub fn told(&self, alias: u32) -> Option<Ring> {
-        self.aliases.get(&alias)?.told
-    }
-
     /// Counts one of a worker's labels in or out.
+    #[inline]
     pub fn hold(&mut self, alias: u32, worker: u16, delta: i32) {
         let holders = &mut self.aliases.entry(alias).or_default().holders;
         let at = holders.binary_search_by_key(&worker, |it| it.worker).unwrap_or_else(|at| {
@@ -49,10 +48,31 @@ impl Aliases {
         holders[at].labels = holders[at].labels.strict_add_signed(delta);
     }
 
-    /// Notes accounts that were in the giant of `alias`, and are in `ring`.
-    pub fn flow(&mut self, alias: u32, ring: Ring, accounts: i64) {
-        if let Some(old) = self.told(alias) {
-            *self.flows.entry((old.id, ring.id)).or_default() += accounts;
+    /// Counts all of an alias's labels out.
+    pub fn release(&mut self, alias: u32) {
+        let it = self.aliases.entry(alias).or_default();
+        it.holders.iter_mut().for_each(|it| it.labels = 0);
+        it.votes = 0;
+    }
+
+    /// Notes accounts that have left an alias, for another if they are still in a giant.
+    pub fn carry(&mut self, from: u32, to: Option<u32>, accounts: u64) {
+        let from = self.aliases.entry(from).or_default();
+        let (origin, votes) = (from.origin, accounts.min(from.votes));
+        from.votes -= votes;
+        let Some(to) = to.map(|it| self.aliases.entry(it).or_default()) else { return };
+        if to.origin == origin {
+            to.votes += votes;
+        } else {
+            to.origin = if to.votes < votes { origin } else { to.origin };
+            to.votes = to.votes.abs_diff(votes);
+        }
+    }
+
+    /// Notes that an alias ends the epoch in `ring`, with so many accounts.
+    pub fn count(&mut self, alias: u32, ring: Ring, accounts: u64) {
+        if let Some(it) = self.aliases.get(&alias).filter(|it| it.votes > 0) {
+            *self.flows.entry((it.origin, ring.id)).or_default() += it.votes.min(accounts);
         }
     }
 
@@ -68,11 +88,12 @@ impl Aliases {
         }
     }
 
-    /// Tells an alias's holders what they do not know. `ring` is its giant, if it is in one. Returns the cost.
+    /// Tells an alias's holders what they do not know. It has so many accounts of `ring`, if it is in a giant.
+    /// Returns the cost.
     pub fn tell(
         &mut self,
         alias: u32,
-        ring: Option<Ring>,
+        (ring, accounts): (Option<Ring>, u64),
         out: &mut impl FnMut(u16, FromTop),
     ) -> usize {
         let Some(it) = self.aliases.get_mut(&alias) else { return 1 };
@@ -86,10 +107,12 @@ impl Aliases {
         });
         let is_news = it.told != ring || giant.is_some_and(|it| it.continues != Some(it.ring.id));
         let cost = 4 + it.holders.len();
-        it.told = ring;
+        (it.told, it.origin, it.votes) = (ring, ring.map_or(0, |it| it.id), accounts);
         it.holders.retain_mut(|holder| {
             if holder.labels == 0 {
-                out(holder.worker, FromTop::Forget { alias });
+                if holder.has_heard {
+                    out(holder.worker, FromTop::Forget { alias });
+                }
             } else if !std::mem::replace(&mut holder.has_heard, true) || is_news {
                 out(
                     holder.worker,

@@ -1,6 +1,6 @@
 //! The top: a forest whose vertices are the shards' open trees, and which lasts from one epoch to the next.
 //!
-//! Shards tell it each label's totals, and which labels share an account. Once an epoch has closed, it tells each
+//! Shards tell it each label's totals, and which labels share an account. After each repair it tells each
 //! label whose ring has changed. The labels of a giant are told an *alias*, which is their tree here. Only the workers
 //! that hold an alias hear of its ring, so a giant that changes costs no message for each label.
 

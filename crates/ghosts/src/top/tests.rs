@@ -117,7 +117,7 @@ fn verdicts_equal_a_union_find_with_any_budget() {
                 saved.lock().open(random.usize(..3), epoch);
                 for left in (0..random.u8(1..4)).rev() {
                     let budget = any_budget(random);
-                    saved.lock().handle(model.change(random, epoch == 0));
+                    for parcel in model.change(random, epoch == 0).chunks(random.usize(1..100)) { saved.lock().handle(parcel.to_vec()); }
                     while !saved.lock().work(left == 0, budget, &mut |to, it| model.hear(to, it)) {
                         if breaks_off && random.u8(..50) == 0 {
                             return;
@@ -147,7 +147,7 @@ fn with_top(test: fn(&mut Top, &mut Model)) {
 fn epoch(top: &mut Top, model: &mut Model, messages: impl IntoIterator<Item = ToTop>) -> usize {
     let mut sent = Vec::new();
     model.begin();
-    top.handle(messages);
+    top.handle(messages.into_iter().collect());
     assert!(top.work(true, usize::MAX, &mut |to, it| sent.push((to, it))));
     sent.iter().for_each(|&(to, it)| model.hear(to, it));
     sent.len()

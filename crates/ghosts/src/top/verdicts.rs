@@ -1,38 +1,60 @@
-//! Tells the labels their rings, once an epoch's last repair has finished.
+//! Tells the labels their rings after each repair, while they are still in the processor's cache. Only the giants'
+//! names and sizes wait for the close.
 //!
-//! It is the forest's witness, and so knows what the epoch has changed. Nothing of it is saved, since at a cut the
-//! workers have been told just what the forest holds.
+//! The invariant, between repairs: a label has been told its tree as an alias just if that tree is `aliased`, and
+//! otherwise its ring. Nothing here is saved, since at a cut the workers have been told just what the forest holds.
 
 use fixedbitset::FixedBitSet;
 
 use super::aliases::Aliases;
 use super::messages::{FromTop, Verdict};
 use super::slots::Labels;
-use crate::fetch::prefetch;
 use crate::forest::{Cursor, Forest, Tier, Tree, Witness};
 use crate::graph::Vertex;
 use crate::look_up::Ring;
+
+#[derive(Default)]
+struct Bits(FixedBitSet);
+
+impl Bits {
+    #[inline]
+    fn has(&self, number: u32) -> bool {
+        self.0.contains(number as usize)
+    }
+
+    /// Returns what the bit was.
+    #[inline]
+    fn put(&mut self, number: u32, is_on: bool) -> bool {
+        let was_on = self.has(number);
+        if was_on != is_on {
+            if self.0.len() <= number as usize {
+                self.0.grow(2 * number as usize + 64);
+            }
+            self.0.toggle(number as usize);
+        }
+        was_on
+    }
+}
 
 /// A set of numbers, in the order in which they came.
 #[derive(Default)]
 struct Changed {
     list: Vec<u32>,
-    bits: FixedBitSet,
+    bits: Bits,
 }
 
 impl Changed {
+    /// Returns whether it is new.
     #[inline]
-    fn insert(&mut self, number: u32) {
-        if self.bits.len() <= number as usize {
-            self.bits.grow(2 * number as usize + 64);
-        }
-        if !self.bits.put(number as usize) {
-            self.list.push(number);
-        }
+    fn insert(&mut self, number: u32) -> bool {
+        let is_new = !self.bits.put(number, true);
+        self.list.extend(is_new.then_some(number));
+        is_new
     }
 
     fn clear(&mut self) {
-        self.list.drain(..).for_each(|it| self.bits.remove(it as usize));
+        self.list.drain(..).for_each(|it| _ = self.bits.put(it, false));
+        self.list.shrink_to(1 << 16);
     }
 }
 
@@ -40,10 +62,14 @@ impl Changed {
 enum Step {
     #[default]
     Idle,
-    Raise,
-    Lower,
-    Trees,
+    // After a repair.
+    UpperSlots,
+    UpperTrees,
     Labels,
+    Trees,
+    // After the close.
+    Gather,
+    Count,
     Giants,
 }
 
@@ -52,167 +78,163 @@ pub struct Verdicts {
     giant: u64,
     step: Step,
     cursor: Cursor,
-    slots: Changed,
-    trees: Changed,
-    upper_trees: Changed,
-    /// The alias that each slot's label has been told, or 0.
-    told: Vec<u32>,
+    /// What has changed since the labels were last told, in each tier, and the tree that each label was in.
+    slots: [Changed; 2],
+    trees: [Changed; 2],
+    left: Vec<u32>,
+    /// In each tier, the trees that were in giants then, and those that have been in one and changed in this epoch.
+    aliased: [Bits; 2],
+    unsettled: [Changed; 2],
     aliases: Aliases,
     members: Vec<u32>,
 }
 
+const LOWER: usize = Tier::Lower as usize;
+const UPPER: usize = Tier::Upper as usize;
+
 impl Witness for Verdicts {
     #[inline]
-    fn slot(&mut self, tier: Tier, slot: u32, _: &Vertex) {
-        if tier == Tier::Lower {
-            self.slots.insert(slot);
+    fn slot(&mut self, tier: Tier, slot: u32, before: &Vertex) {
+        if self.slots[tier as usize].insert(slot) && tier == Tier::Lower {
+            self.left.push(before.tree);
         }
     }
 
     #[inline]
     fn tree(&mut self, tier: Tier, tree: u32, _: &Tree) {
-        if tier == Tier::Lower { &mut self.trees } else { &mut self.upper_trees }.insert(tree);
+        self.trees[tier as usize].insert(tree);
     }
 }
 
-fn ring_of(forest: &Forest, tree: u32) -> Ring {
-    let (tier, tree) = forest.ring_tree(tree);
-    forest.tree(tier, tree).ring()
+/// A lower tree's ring, unless it is empty.
+#[inline]
+fn ring_of(forest: &Forest, tree: u32) -> Option<Ring> {
+    let (tier, whole) = forest.ring_tree(tree);
+    (forest.tree(Tier::Lower, tree).size > 0).then(|| forest.tree(tier, whole).ring())
 }
 
 impl Verdicts {
     /// As they are when the workers know all that the forest holds.
     pub fn of(forest: &Forest, labels: Labels, giant: u64) -> Self {
         let mut it = Self { giant, ..Self::default() };
+        let trees = 1..forest.trees(Tier::Lower).len() as u32;
+        let aliases = Vec::from_iter(trees.filter(|&tree| it.giant_of(forest, tree).is_some()));
+        for &alias in &aliases {
+            let (tier, whole) = forest.ring_tree(alias);
+            it.aliased[LOWER].put(alias, true);
+            it.aliased[tier as usize].put(whole, true);
+        }
         for (slot, vertex) in (0..).zip(forest.graph().vertices()) {
-            let alias = it.giant_of(forest, vertex.tree).map_or(0, |_| vertex.tree);
-            it.told.push(alias);
-            if alias != 0 {
-                it.aliases.hold(alias, labels.worker(slot), 1);
-                it.trees.insert(alias);
+            if it.aliased[LOWER].has(vertex.tree) {
+                it.aliases.hold(vertex.tree, labels.worker(slot), 1);
             }
         }
-        for &alias in &it.trees.list {
-            it.aliases.tell(alias, Some(ring_of(forest, alias)), &mut |_, _| {});
-        }
-        it.trees.clear();
+        aliases.into_iter().for_each(|alias| _ = it.tell_holders(forest, alias, &mut |_, _| {}));
         it
     }
 
-    pub fn is_sending(&self) -> bool {
+    /// Whether a call has run out of budget. The forest must not change until [`Self::go_on`] has finished it.
+    pub fn is_busy(&self) -> bool {
         self.step != Step::Idle
     }
 
+    /// Call it when a repair has finished.
+    pub fn begin_labels(&mut self) {
+        self.step = Step::UpperSlots;
+    }
+
+    /// Call it when the labels have heard of an epoch's last repair.
+    pub fn begin_giants(&mut self) {
+        self.step = Step::Gather;
+    }
+
+    #[inline]
     fn giant_of(&self, forest: &Forest, tree: u32) -> Option<Ring> {
-        let ring = (forest.tree(Tier::Lower, tree).size > 0).then(|| ring_of(forest, tree));
-        ring.filter(|it| it.size >= self.giant)
+        ring_of(forest, tree).filter(|it| it.size >= self.giant)
     }
 
     /// Returns `None` if the budget was spent first.
-    pub fn send(
+    pub fn go_on(
         &mut self,
         forest: &Forest,
         labels: Labels,
         budget: &mut usize,
         out: &mut impl FnMut(u16, FromTop),
     ) -> Option<()> {
-        loop {
+        while self.is_busy() {
             let (step, mut cursor) = (self.step, self.cursor);
             let has_ended = cursor.run(budget, |at| match step {
                 Step::Idle => None,
-                Step::Raise => self.raise(forest, at),
-                Step::Lower => self.lower(forest, at),
-                Step::Trees => self.tell_tree(forest, labels, at, out),
+                Step::UpperSlots => {
+                    let tree = forest.tree_of_upper(*self.slots[UPPER].list.get(at)?);
+                    Some(1 + usize::from(tree != 0 && self.trees[LOWER].insert(tree)))
+                }
+                Step::UpperTrees => self.see_to_upper_tree(forest, at),
                 Step::Labels => self.tell_label(forest, labels, at, out),
+                Step::Trees => self.tell_tree(forest, labels, at, out),
+                Step::Gather => {
+                    let tree = *self.unsettled[UPPER].list.get(at)?;
+                    let is_giant = self.aliased[UPPER].has(tree);
+                    Some(if is_giant { list(forest, tree, &mut self.unsettled[LOWER]) } else { 1 })
+                }
+                Step::Count => {
+                    let alias = *self.unsettled[LOWER].list.get(at)?;
+                    if let Some(ring) = self.giant_of(forest, alias) {
+                        self.aliases.count(alias, ring, forest.tree(Tier::Lower, alias).accounts);
+                    }
+                    Some(4)
+                }
                 Step::Giants => {
-                    let alias = *self.trees.list.get(at)?;
-                    let ring = self.giant_of(forest, alias);
-                    Some(self.aliases.tell(alias, ring, out))
+                    let alias = *self.unsettled[LOWER].list.get(at)?;
+                    Some(self.tell_holders(forest, alias, out))
                 }
             });
             self.cursor = cursor;
             has_ended?;
-            self.step = match step {
-                Step::Idle => {
-                    self.told.resize(forest.graph().vertices().len(), 0);
-                    Step::Raise
-                }
-                Step::Raise => Step::Lower,
-                Step::Lower => Step::Trees,
-                Step::Trees => Step::Labels,
-                Step::Labels => {
-                    self.aliases.pair();
-                    Step::Giants
-                }
-                Step::Giants => {
-                    self.slots.clear();
-                    self.trees.clear();
-                    self.upper_trees.clear();
-                    self.step = Step::Idle;
-                    return Some(());
-                }
-            };
+            self.step = self.end(step);
         }
+        Some(())
     }
 
-    /// A ring changes as a whole, so that all its aliases agree on what it continues.
-    fn raise(&mut self, forest: &Forest, at: usize) -> Option<usize> {
-        self.trees.list.get(at + 12).inspect(|&&it| forest.prefetch_tree(Tier::Lower, it));
-        if let (Tier::Upper, tree) = forest.ring_tree(*self.trees.list.get(at)?) {
-            self.upper_trees.insert(tree);
-        }
-        Some(1)
-    }
-
-    fn lower(&mut self, forest: &Forest, at: usize) -> Option<usize> {
-        let tree = *self.upper_trees.list.get(at)?;
-        let size = forest.tree(Tier::Upper, tree).size as usize;
-        if size > 0 {
-            forest.walk(Tier::Upper, tree, &mut self.members);
-            self.members.iter().for_each(|&it| self.trees.insert(forest.tree_of_upper(it)));
-        }
-        Some(1 + size)
-    }
-
-    /// Tells every label of a ring that is no giant. Those of a new giant are left for the next step.
-    fn tell_tree(
-        &mut self,
-        forest: &Forest,
-        labels: Labels,
-        at: usize,
-        out: &mut impl FnMut(u16, FromTop),
-    ) -> Option<usize> {
-        let ahead = |by: usize| self.trees.list.get(at + by).copied();
-        let root =
-            |tree| Some(forest.tree(Tier::Lower, tree)).filter(|it| it.size > 0).map(|it| it.root);
-        ahead(15).inspect(|&it| forest.prefetch_tree(Tier::Lower, it));
-        ahead(10).and_then(root).inspect(|&it| forest.graph().prefetch_vertex(it));
-        ahead(5).and_then(root).inspect(|&it| forest.graph().prefetch_neighbours(it));
-        let tree = ahead(0)?;
-        let it = forest.tree(Tier::Lower, tree);
-        if it.size == 0 {
-            return Some(1);
-        }
-        let ring = ring_of(forest, tree);
-        let (is_giant, was_giant) = (ring.size >= self.giant, self.aliases.told(tree).is_some());
-        if is_giant && was_giant {
-            self.aliases.flow(tree, ring, it.accounts as i64);
-            return Some(2);
-        }
-        forest.walk(Tier::Lower, tree, &mut self.members);
-        for &slot in &self.members {
-            if is_giant || was_giant {
-                self.slots.insert(slot);
+    /// Returns the next step.
+    fn end(&mut self, step: Step) -> Step {
+        match step {
+            Step::Idle => Step::Idle,
+            Step::UpperSlots => Step::UpperTrees,
+            Step::UpperTrees => Step::Labels,
+            Step::Labels => Step::Trees,
+            Step::Trees => {
+                self.slots.iter_mut().chain(&mut self.trees).for_each(Changed::clear);
+                self.left.clear();
+                Step::Idle
             }
-            if !is_giant {
-                let verdict = Verdict::Ring(ring);
-                out(labels.worker(slot), FromTop::Verdict { label: labels.label(slot), verdict });
+            Step::Gather => Step::Count,
+            Step::Count => {
+                self.aliases.pair();
+                Step::Giants
+            }
+            Step::Giants => {
+                self.unsettled.iter_mut().for_each(Changed::clear);
+                Step::Idle
             }
         }
-        Some(1 + self.members.len())
     }
 
-    /// Tells a label if it has another alias.
+    /// Its lower trees have changed with it, unless it was a giant and still is.
+    fn see_to_upper_tree(&mut self, forest: &Forest, at: usize) -> Option<usize> {
+        let tree = *self.trees[UPPER].list.get(at)?;
+        let it = forest.tree(Tier::Upper, tree);
+        let is_giant = it.size > 0 && it.accounts >= self.giant;
+        let was_giant = self.aliased[UPPER].put(tree, is_giant);
+        if is_giant {
+            self.unsettled[UPPER].insert(tree);
+        }
+        let has_news = it.size > 0 && !(is_giant && was_giant);
+        Some(if has_news { list(forest, tree, &mut self.trees[LOWER]) } else { 1 })
+    }
+
+    /// Counts a label out of the alias that it has left, and tells it of an old one that it has joined.
+    #[inline]
     fn tell_label(
         &mut self,
         forest: &Forest,
@@ -220,33 +242,79 @@ impl Verdicts {
         at: usize,
         out: &mut impl FnMut(u16, FromTop),
     ) -> Option<usize> {
-        if let Some(&slot) = self.slots.list.get(at + 16) {
-            forest.prefetch_vertex(slot);
-            prefetch(&self.told, slot as usize);
+        let slots = &self.slots[LOWER].list;
+        slots.get(at + 16).inspect(|&&it| forest.graph().prefetch_vertex(it));
+        let (slot, old) = (*slots.get(at)?, self.left[at]);
+        let new = forest.graph().at(slot).tree;
+        let [was_aliased, is_aliased] = [old, new].map(|it| self.aliased[LOWER].has(it));
+        if old == new || !was_aliased && !is_aliased {
+            return Some(1);
         }
-        self.slots.list.get(at + 8).inspect(|&&it| forest.prefetch_tree_of(it));
-        let slot = *self.slots.list.get(at)?;
-        let tree = forest.graph().at(slot).tree;
-        let giant = self.giant_of(forest, tree);
-        let new = giant.map_or(0, |_| tree);
-        let old = std::mem::replace(&mut self.told[slot as usize], new);
-        if old == new {
-            return Some(2);
-        }
-        let worker = labels.worker(slot);
-        if old != 0 {
+        let (worker, is_in_giant) = (labels.worker(slot), self.giant_of(forest, new).is_some());
+        if was_aliased {
             self.aliases.hold(old, worker, -1);
+            let accounts = forest.totals_of(Tier::Lower, slot).accounts;
+            self.aliases.carry(old, is_in_giant.then_some(new), accounts);
         }
-        if let Some(ring) = giant {
-            let homes = forest.totals_of(Tier::Lower, slot).accounts as i64;
-            self.aliases.flow(old, ring, homes);
-            self.aliases.flow(new, ring, -homes);
+        if is_aliased && is_in_giant {
             self.aliases.hold(new, worker, 1);
-            out(
-                worker,
-                FromTop::Verdict { label: labels.label(slot), verdict: Verdict::Giant(new) },
-            );
+            let verdict = Verdict::Giant(new);
+            out(worker, FromTop::Verdict { label: labels.label(slot), verdict });
         }
-        Some(6)
+        Some(4)
     }
+
+    /// Tells all of a tree's labels, unless it was in a giant and still is.
+    #[inline]
+    fn tell_tree(
+        &mut self,
+        forest: &Forest,
+        labels: Labels,
+        at: usize,
+        out: &mut impl FnMut(u16, FromTop),
+    ) -> Option<usize> {
+        let ahead = |by: usize| self.trees[LOWER].list.get(at + by).copied();
+        let root = |tree| Some(forest.tree(Tier::Lower, tree)).filter(|it| it.size > 0).map(|it| it.root);
+        ahead(15).inspect(|&it| forest.prefetch_tree(Tier::Lower, it));
+        ahead(10).and_then(root).inspect(|&it| forest.graph().prefetch_vertex(it));
+        ahead(5).and_then(root).inspect(|&it| forest.graph().prefetch_neighbours(it));
+        let tree = ahead(0)?;
+        let ring = ring_of(forest, tree);
+        let is_giant = ring.is_some_and(|it| it.size >= self.giant);
+        let was_giant = self.aliased[LOWER].put(tree, is_giant);
+        if is_giant || was_giant {
+            self.unsettled[LOWER].insert(tree);
+            // A ring is settled as a whole, so that all its aliases agree on what it continues.
+            if let (Tier::Upper, upper) = forest.ring_tree(tree) {
+                self.unsettled[UPPER].insert(upper);
+            }
+        }
+        if was_giant && !is_giant {
+            self.aliases.release(tree);
+        }
+        let Some(ring) = ring.filter(|_| !(is_giant && was_giant)) else { return Some(1) };
+        let verdict = if is_giant { Verdict::Giant(tree) } else { Verdict::Ring(ring) };
+        forest.walk(Tier::Lower, tree, &mut self.members);
+        for &slot in &self.members {
+            let worker = labels.worker(slot);
+            if is_giant {
+                self.aliases.hold(tree, worker, 1);
+            }
+            out(worker, FromTop::Verdict { label: labels.label(slot), verdict });
+        }
+        Some(1 + self.members.len())
+    }
+
+    fn tell_holders(&mut self, forest: &Forest, alias: u32, out: &mut impl FnMut(u16, FromTop)) -> usize {
+        let standing = (self.giant_of(forest, alias), forest.tree(Tier::Lower, alias).accounts);
+        self.aliases.tell(alias, standing, out)
+    }
+}
+
+/// Adds an upper tree's lower trees to a set, and returns the cost.
+fn list(forest: &Forest, tree: u32, trees: &mut Changed) -> usize {
+    let mut slots = Vec::new();
+    forest.walk(Tier::Upper, tree, &mut slots);
+    slots.iter().for_each(|&it| _ = trees.insert(forest.tree_of_upper(it)));
+    slots.len()
 }

@@ -13,8 +13,10 @@ use crate::forest::{Bounds, Forest, SavedForest, Tier};
 
 /// Before the close, a repair waits until it has a message for so many of the vertices that the last one placed.
 const PLACED_A_MESSAGE: u64 = 2;
+/// While more are waiting, a repair follows about so many messages, whose vertices are then still in the cache.
+const BATCH: u64 = if cfg!(test) { 20 } else { 1024 };
 /// So many messages are prefetched together.
-const GROUP: usize = 32;
+const GROUP: usize = 64;
 
 #[derive(Clone)]
 pub struct SavedTop {
@@ -28,7 +30,9 @@ pub struct SavedTop {
 #[derive(Default)]
 struct Cache {
     generation: Option<u64>,
-    inbox: VecDeque<ToTop>,
+    inbox: VecDeque<Vec<ToTop>>,
+    /// Scratch: the slots that some messages name.
+    ends: Vec<[u32; 2]>,
     slots: Slots,
     verdicts: Verdicts,
     /// The messages since the last repair, the vertices that it placed, and those that all have placed.
@@ -75,85 +79,89 @@ impl<'a> Top<'a> {
         self.forest.close_seams(sweep, epoch, &mut self.cache.verdicts);
     }
 
-    /// Queues messages for [`Self::work`].
-    pub fn handle(&mut self, messages: impl IntoIterator<Item = ToTop>) {
-        self.cache.inbox.extend(messages);
+    /// Queues some of one shard's messages for [`Self::work`]. No repair comes between them.
+    pub fn handle(&mut self, messages: Vec<ToTop>) {
+        self.cache.inbox.push_back(messages);
     }
 
     /// Works until the budget is spent, and returns whether nothing is left to do for now.
     ///
-    /// Once the epoch `has_closed`, it must have been given all its messages. It then sends the verdicts.
+    /// Verdicts may be revised until the epoch `has_closed`. It must have been given all its messages by then.
     pub fn work(
         &mut self,
         has_closed: bool,
         mut budget: usize,
         out: &mut impl FnMut(u16, FromTop),
     ) -> bool {
-        if self.forest.is_repairing() && !self.repair(&mut budget) {
-            return false;
-        }
-        while !self.cache.inbox.is_empty() {
-            if budget == 0 {
-                return false;
-            }
-            budget = budget.saturating_sub(4 * self.apply_group());
-        }
-        let pays = self.cache.heard > 0 && PLACED_A_MESSAGE * self.cache.heard >= self.cache.cost;
-        if (has_closed || pays) && self.forest.needs_repair() && !self.repair(&mut budget) {
-            return false;
-        }
-        let labels = Labels { pages: &self.pages, workers: self.saved.workers };
-        !has_closed || self.cache.verdicts.send(&self.forest, labels, &mut budget, out).is_some()
+        self.go_on(has_closed, &mut budget, out).is_some()
     }
 
-    fn repair(&mut self, budget: &mut usize) -> bool {
-        let cache = &mut *self.cache;
-        let has_finished = self.forest.repair(budget, &mut cache.verdicts);
-        if has_finished {
-            self.forest.take_touched(Tier::Lower);
-            self.forest.take_touched(Tier::Upper);
-            let placed = std::mem::replace(&mut cache.placed, self.forest.placed());
-            (cache.heard, cache.cost) = (0, cache.placed - placed);
-        }
-        has_finished
-    }
-
-    /// Applies the first few messages, and returns how many.
-    fn apply_group(&mut self) -> usize {
-        let (cache, forest, pages) = (&mut *self.cache, &mut self.forest, &mut self.pages);
-        assert!(!cache.verdicts.is_sending(), "no message comes after the close");
-        let count = cache.inbox.len().min(GROUP);
-        let mut ends = [[0; 2]; GROUP];
-        for (ends, message) in ends.iter_mut().zip(&cache.inbox) {
-            let mut slot = |label| cache.slots.get_or_add(label, pages, forest);
-            *ends = match *message {
-                ToTop::Totals { label, .. } => [slot(label), 0],
-                ToTop::Edge { a, b, .. } => [slot(a), slot(b)],
-            };
-        }
-        for &[a, b] in &ends[..count] {
-            forest.graph().prefetch_vertex(b);
-            if b == 0 { forest.prefetch_vertex(a) } else { forest.graph().prefetch_vertex(a) }
-        }
-        for &[a, b] in &ends[..count] {
-            if b == 0 {
-                forest.prefetch_tree_of(a);
+    fn go_on(
+        &mut self,
+        has_closed: bool,
+        budget: &mut usize,
+        out: &mut impl FnMut(u16, FromTop),
+    ) -> Option<()> {
+        loop {
+            self.tell(budget, out)?;
+            let Cache { heard, cost, ref inbox, .. } = *self.cache;
+            let pays = heard > 0 && PLACED_A_MESSAGE * heard >= cost;
+            let is_due = if inbox.is_empty() { pays || has_closed } else { pays && heard >= BATCH };
+            if self.forest.is_repairing() || is_due && self.forest.needs_repair() {
+                self.repair(budget)?;
+            } else if *budget == 0 {
+                return None;
+            } else if let Some(messages) = self.cache.inbox.pop_front() {
+                self.apply(&messages);
+                *budget = budget.saturating_sub(4 * messages.len());
             } else {
-                forest.graph().prefetch_list(a, b);
-                forest.graph().prefetch_list(b, a);
-            }
-        }
-        for ([a, b], message) in ends.into_iter().zip(cache.inbox.drain(..count)) {
-            match message {
-                ToTop::Totals { totals, .. } => {
-                    let is_giant = totals.accounts >= self.saved.giant;
-                    forest.weigh(a, totals, is_giant, &mut cache.verdicts);
+                if has_closed {
+                    self.cache.verdicts.begin_giants();
                 }
-                ToTop::Edge { delta, .. } => _ = forest.add(a, b, delta.into(), &mut ()),
+                return self.tell(budget, out);
             }
         }
-        cache.heard += count as u64;
-        count
+    }
+
+    fn tell(&mut self, budget: &mut usize, out: &mut impl FnMut(u16, FromTop)) -> Option<()> {
+        let labels = Labels { pages: &self.pages, workers: self.saved.workers };
+        self.cache.verdicts.go_on(&self.forest, labels, budget, out)
+    }
+
+    fn repair(&mut self, budget: &mut usize) -> Option<()> {
+        let cache = &mut *self.cache;
+        self.forest.repair(budget, &mut cache.verdicts).then_some(())?;
+        self.forest.forget_touched();
+        let placed = std::mem::replace(&mut cache.placed, self.forest.placed());
+        (cache.heard, cache.cost) = (0, cache.placed - placed);
+        cache.verdicts.begin_labels();
+        Some(())
+    }
+
+    fn apply(&mut self, messages: &[ToTop]) {
+        let (forest, pages) = (&mut self.forest, &mut self.pages);
+        let Cache { slots, ends, verdicts, heard, .. } = &mut *self.cache;
+        let mut slot = |label| slots.get_or_add(label, pages, forest);
+        ends.clear();
+        ends.extend(messages.iter().map(|it| match *it {
+            ToTop::Totals { label, .. } => [slot(label), 0],
+            ToTop::Edge { a, b, .. } => [slot(a), slot(b)],
+        }));
+        let group = |number: usize| ends.chunks(GROUP).nth(number).unwrap_or_default();
+        forest.prefetch_to_change(group(0));
+        for (number, messages) in messages.chunks(GROUP).enumerate() {
+            forest.prefetch_surroundings(group(number));
+            forest.prefetch_to_change(group(number + 1));
+            for (&[a, b], message) in group(number).iter().zip(messages) {
+                match *message {
+                    ToTop::Totals { totals, .. } => {
+                        forest.weigh(a, totals, totals.accounts >= self.saved.giant, verdicts);
+                    }
+                    ToTop::Edge { delta, .. } => _ = forest.add(a, b, delta.into(), verdicts),
+                }
+            }
+        }
+        *heard += messages.len() as u64;
     }
 
     /// The change since the last call in the digest of the rings that have labels.
