@@ -1,9 +1,10 @@
 //! The traffic between the shards and the top, and the top's work.
 //!
-//! Reports go up while changes are applied, and the top repairs when that pays. Once no report is on its way, it
-//! repairs for the last time, and sends each shard the rings of its labels. Later news of a label replaces earlier
+//! Reports go up while changes are applied, and the top repairs when that pays. It sends each shard the rings of
+//! its labels at once, but they wait there until no report is on its way. Later news of a label replaces earlier
 //! news, so all this travels in numbered *parcels*, which are opened in the order in which they were sent.
 
+use std::collections::VecDeque;
 use std::mem::take;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,8 +16,8 @@ use crate::map::Map;
 use crate::phase::{Context, Phase, Routed};
 use crate::top::{FromTop, ToTop};
 
-/// The top sends a shard's verdicts when it has so many, or has no more.
-const VERDICTS: usize = 1024;
+/// The top sends a shard's verdicts when it has that shard's share of so many, or the epoch has no more.
+const VERDICTS: usize = 1 << 15;
 
 /// The most reports in a parcel.
 const REPORTS: usize = 4096;
@@ -59,6 +60,8 @@ pub struct Solve {
     /// What is to be sent, and by worker the verdicts that are not yet worth a parcel.
     outbox: Vec<(Home, Contents)>,
     verdicts: Vec<Vec<FromTop>>,
+    /// What this shard has been sent. Until the close, its labels keep the rings of the last epoch.
+    heard: VecDeque<Vec<FromTop>>,
 }
 
 impl Solve {
@@ -78,10 +81,10 @@ impl Solve {
         self.outbox.extend(reports.chunks(REPORTS).map(|it| (TOP, Contents::Reports(it.to_vec()))));
     }
 
-    fn unpack(from: Home, contents: Contents, cx: &mut Context) {
+    fn unpack(&mut self, from: Home, contents: Contents, cx: &mut Context) {
         match contents {
             Contents::Reports(reports) => cx.top.as_mut().expect("it is the top").handle(reports),
-            Contents::Verdicts(news) => cx.shard.hear_from_top(&news, cx.history.journal()),
+            Contents::Verdicts(news) => self.heard.push_back(news),
             Contents::Size(size) => cx.balance.hear_of_size(from, size),
             Contents::Crowded(crowded) => cx.balance.hear_of_crowded(&crowded),
         }
@@ -92,15 +95,16 @@ impl Solve {
         let Some(top) = &mut cx.top else { return true };
         let Self { outbox, verdicts, .. } = self;
         let budget = REPAIRED_A_MESSAGE * cx.limits.step;
+        let enough = VERDICTS.div_ceil(cx.router.workers() as usize).min(cx.limits.step);
         let has_finished = top.work(self.is_final, budget, &mut |to, news| {
             verdicts.resize_with(verdicts.len().max(usize::from(to) + 1), Vec::new);
             let gathered = &mut verdicts[usize::from(to)];
             gathered.push(news);
-            if gathered.len() == VERDICTS {
+            if gathered.len() == enough {
                 outbox.push((to, Contents::Verdicts(take(gathered))));
             }
         });
-        if has_finished {
+        if has_finished && self.is_final {
             let rest = (0..).zip(verdicts.drain(..)).filter(|it| !it.1.is_empty());
             outbox.extend(rest.map(|(to, news)| (to, Contents::Verdicts(news))));
         }
@@ -113,12 +117,13 @@ impl Phase for Solve {
 
     fn handle(&mut self, parcels: Vec<Parcel>, cx: &mut Context, _: &mut Vec<Parcel>) {
         for Parcel { from, number, contents, .. } in parcels {
-            let opened = self.opened.entry(from.into()).or_default();
+            let mut opened = self.opened.get(&u32::from(from)).copied().unwrap_or(0);
             self.early.insert((from.into(), number), contents);
-            while let Some(contents) = self.early.remove(&(from.into(), *opened)) {
-                *opened += 1;
-                Self::unpack(from, contents, cx);
+            while let Some(contents) = self.early.remove(&(from.into(), opened)) {
+                opened += 1;
+                self.unpack(from, contents, cx);
             }
+            self.opened.insert(from.into(), opened);
         }
     }
 
@@ -129,6 +134,14 @@ impl Phase for Solve {
             out.push(Parcel { to, from: cx.shard.me(), number: *sent, contents });
             *sent += 1;
         }
-        !has_finished
+        let mut done = 0;
+        while self.is_final
+            && done < REPAIRED_A_MESSAGE * cx.limits.step
+            && let Some(news) = self.heard.pop_front()
+        {
+            cx.shard.hear_from_top(&news, cx.history.journal());
+            done += news.len();
+        }
+        !has_finished || self.is_final && !self.heard.is_empty()
     }
 }

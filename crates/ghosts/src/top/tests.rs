@@ -117,7 +117,9 @@ fn verdicts_equal_a_union_find_with_any_budget() {
                 saved.lock().open(random.usize(..3), epoch);
                 for left in (0..random.u8(1..4)).rev() {
                     let budget = any_budget(random);
-                    for parcel in model.change(random, epoch == 0).chunks(random.usize(1..100)) { saved.lock().handle(parcel.to_vec()); }
+                    for parcel in model.change(random, epoch == 0).chunks(random.usize(1..100)) {
+                        saved.lock().handle(parcel.to_vec());
+                    }
                     while !saved.lock().work(left == 0, budget, &mut |to, it| model.hear(to, it)) {
                         if breaks_off && random.u8(..50) == 0 {
                             return;

@@ -274,7 +274,8 @@ impl Verdicts {
         out: &mut impl FnMut(u16, FromTop),
     ) -> Option<usize> {
         let ahead = |by: usize| self.trees[LOWER].list.get(at + by).copied();
-        let root = |tree| Some(forest.tree(Tier::Lower, tree)).filter(|it| it.size > 0).map(|it| it.root);
+        let root =
+            |tree| Some(forest.tree(Tier::Lower, tree)).filter(|it| it.size > 0).map(|it| it.root);
         ahead(15).inspect(|&it| forest.prefetch_tree(Tier::Lower, it));
         ahead(10).and_then(root).inspect(|&it| forest.graph().prefetch_vertex(it));
         ahead(5).and_then(root).inspect(|&it| forest.graph().prefetch_neighbours(it));
@@ -305,7 +306,12 @@ impl Verdicts {
         Some(1 + self.members.len())
     }
 
-    fn tell_holders(&mut self, forest: &Forest, alias: u32, out: &mut impl FnMut(u16, FromTop)) -> usize {
+    fn tell_holders(
+        &mut self,
+        forest: &Forest,
+        alias: u32,
+        out: &mut impl FnMut(u16, FromTop),
+    ) -> usize {
         let standing = (self.giant_of(forest, alias), forest.tree(Tier::Lower, alias).accounts);
         self.aliases.tell(alias, standing, out)
     }
