@@ -151,10 +151,10 @@ pub fn dataflow_with_stages<Before: Stage, After: Stage>(
                 apply.changes.extend(input.remove(&cx.epoch).unwrap_or_default());
                 apply.corrections.extend(before.work_ahead(&mut run, cx));
                 run.of(&mut apply, &mut rows, cx);
-                before.tell_of_changes(cx);
                 let loading = apply.loading.as_mut().expect("the epoch has opened");
                 run.of(loading, &mut loads, cx);
                 rows.output.send(&run.capability, take(&mut loading.rows));
+                before.tell_of_changes(loading.load.size(), cx);
                 if loading.needs_next_round() {
                     apply.defers_repairs = true;
                     run.book(LOAD);

@@ -133,12 +133,12 @@ impl<S: Stage> Host<S> {
         take(&mut self.phase.memory.corrections)
     }
 
-    /// Tells the stage what the epoch's changes have done so far.
-    pub fn tell_of_changes(&mut self, cx: &Context) {
+    /// Tells the stage what the epoch's changes have done so far, and of the accounts and ends that a load has staged.
+    pub fn tell_of_changes(&mut self, (accounts, ends): (usize, usize), cx: &Context) {
         let counts = cx.shard.counts();
         self.phase.stage.hear_of_changes(Applied {
-            new_accounts: counts.made,
-            new_links: counts.came,
+            new_accounts: counts.made + accounts as u64,
+            new_links: counts.came + ends as u64 / 2,
             lost_links: counts.went,
         });
     }

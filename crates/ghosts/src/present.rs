@@ -41,7 +41,7 @@ pub type Correction = ((u64, u64), i64);
 /// What an epoch's changes have so far done on one worker.
 #[derive(Clone, Copy, Default)]
 pub struct Applied {
-    /// The accounts whose home it has become.
+    /// The accounts whose home it has become, or that it has staged for a load.
     pub new_accounts: u64,
     /// The links that have come, each of which may join two rings.
     pub new_links: u64,
