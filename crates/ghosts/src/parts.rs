@@ -3,12 +3,12 @@
 //! All that have stayed in one giant are one part, so the cost follows the epoch's changes and not the giant's size.
 
 use fixedbitset::FixedBitSet;
+use tidewater_dataflow::Epoch;
 
 use crate::forest::Tier;
 use crate::history::Journal;
-use crate::history::comparison::{
-    Comparison, Outcome, Stayers, alias_of, each_stayer, lower_trees,
-};
+use crate::history::comparison::{Comparison, Outcome, Stayers, alias_of};
+use crate::history::trees::{each_stayer, lower_trees, trees_in_giants};
 use crate::ids::{SegmentId, Slot};
 use crate::look_up::Ring;
 use crate::map::Map;
@@ -49,12 +49,53 @@ enum Contents {
     Newcomers,
     /// The stayers of a lower tree.
     Tree(u32),
-    /// The stayers of the lower trees in the first list's that have kept their alias, and of the second list's.
-    Giant(Vec<(Tier, u32)>, Vec<u32>),
+    /// The stayers of its aliases, and of these lower trees, which have another alias than they had.
+    Giant(Vec<u32>),
+}
+
+/// How many of this worker's accounts each alias had when parts were last made. It spares a pass over every open tree
+/// after the close, and is not saved.
+#[derive(Default)]
+pub struct GiantSizes {
+    /// The forest's generation, and the epoch that it is ready for.
+    next: Option<(u64, Epoch)>,
+    accounts: Map<u32, u64>,
+}
+
+impl GiantSizes {
+    /// Takes in an epoch, given how many stayers have `left` each alias and how many accounts have `joined` it. Returns
+    /// how many each has kept.
+    fn follow(
+        &mut self,
+        comparison: &Comparison,
+        left: Vec<(u32, u64)>,
+        joined: Map<u32, u64>,
+    ) -> Map<u32, u64> {
+        let (shard, epoch) = (comparison.shard, comparison.epoch());
+        let (mut kept, generation) =
+            (std::mem::take(&mut self.accounts), shard.forest.generation());
+        let mut others = Vec::from_iter(joined.iter().map(|it| (*it.0, *it.1)));
+        if self.next.replace((generation, epoch.next())) == Some((generation, epoch)) {
+            others = left.into_iter().chain(comparison.leavers().map(|it| (it, 1))).collect();
+        } else {
+            kept.clear();
+            for (alias, (tier, tree)) in trees_in_giants(shard, |_| true) {
+                *kept.entry(alias).or_default() += shard.forest.tree(tier, tree).accounts;
+            }
+        }
+        for (alias, accounts) in others {
+            *kept.get_mut(&alias).expect("they were counted") -= accounts;
+        }
+        kept.retain(|_, accounts| *accounts > 0);
+        self.accounts = joined;
+        kept.iter()
+            .for_each(|(&alias, accounts)| *self.accounts.entry(alias).or_default() += accounts);
+        kept
+    }
 }
 
 impl Parts {
-    pub fn new(journal: &Journal, shard: &Shard) -> Self {
+    pub fn new(journal: &Journal, shard: &Shard, sizes: &mut GiantSizes) -> Self {
         let (comparison, mut parts) = (&Comparison::new(journal, shard), Self::default());
         // How many accounts of each tree and of each alias are in the parts so far.
         let (mut of_tree, mut of_alias) = (Map::<u32, u64>::default(), Map::<u32, u64>::default());
@@ -86,14 +127,14 @@ impl Parts {
         // A giant has several aliases, and its trees go from one to another. All these stayers are one part.
         let mut rests = foldhash::HashMap::default();
         let mut rest_of = |parts: &mut Self, &Stayers { old, new, .. }: &Stayers, accounts| {
-            let (least, contents) =
-                (old.id.max(new.ring.id), Contents::Giant(Vec::new(), Vec::new()));
+            let (least, contents) = (old.id.max(new.ring.id), Contents::Giant(Vec::new()));
             let add = || parts.add(comparison, (Some(old), &new), (0, least), contents);
             let place: u32 = *rests.entry((old.id, new.ring.id)).or_insert_with(add);
             parts.settled[place as usize].accounts += accounts;
             place
         };
-        for stayers @ &Stayers { of: tree, old, ref new } in &trees {
+        let mut left = Vec::new();
+        for stayers @ &Stayers { of: tree, old, old_alias, ref new } in &trees {
             let accounts = shard.forest.tree(Tier::Lower, tree).accounts - of_tree[&tree];
             if accounts == 0 {
                 continue;
@@ -103,24 +144,20 @@ impl Parts {
             } else {
                 parts.add(comparison, (Some(old), new), (accounts, u64::MAX), Contents::Tree(tree))
             };
-            if let Contents::Giant(_, trees) = &mut parts.contents[place as usize] {
+            if let Contents::Giant(trees) = &mut parts.contents[place as usize] {
                 trees.push(tree);
             }
             parts.by_tree.insert(tree, place);
             count(new, accounts);
+            left.extend(old_alias.map(|it| (it, accounts)));
         }
 
         parts.find_least(shard);
 
-        let giants = comparison.giants();
-        for (giant, trees) in giants.iter().zip(comparison.trees_in(&giants)) {
-            let homes = trees.iter().map(|&(tier, it)| shard.forest.tree(tier, it).accounts);
-            let accounts = homes.sum::<u64>() - of_alias.get(&giant.of).unwrap_or(&0);
-            if accounts > 0 {
+        let kept = sizes.follow(comparison, left, of_alias);
+        for giant in &comparison.giants() {
+            if let Some(&accounts @ 1..) = kept.get(&giant.of) {
                 let place = rest_of(&mut parts, giant, accounts);
-                if let Contents::Giant(open, _) = &mut parts.contents[place as usize] {
-                    open.extend(trees);
-                }
                 parts.by_alias.insert(giant.of, place);
             }
         }
@@ -134,7 +171,7 @@ impl Parts {
 
     /// Whether a part is all that have stayed in a giant, and so has no exact `least`.
     pub fn is_rest_of_giant(&self, id: SegmentId) -> bool {
-        matches!(self.contents[id.0 as usize], Contents::Giant(..))
+        matches!(self.contents[id.0 as usize], Contents::Giant(_))
     }
 
     /// The part of an account that is at home here, if it is in one.
@@ -151,10 +188,11 @@ impl Parts {
     pub fn members(&self, shard: &Shard, SegmentId(place): SegmentId, slots: &mut Vec<Slot>) {
         let trees = match &self.contents[place as usize] {
             Contents::Tree(tree) => vec![*tree],
-            Contents::Giant(open_trees, others) => {
+            Contents::Giant(others) => {
                 let mut trees = others.clone();
                 let mut add = |it| trees.extend((!self.by_tree.contains_key(&it)).then_some(it));
-                open_trees.iter().for_each(|&open| lower_trees(shard, open, &mut add));
+                let open = trees_in_giants(shard, |it| self.by_alias.get(&it) == Some(&place));
+                open.for_each(|it| lower_trees(shard, it.1, &mut add));
                 trees
             }
             Contents::Newcomers => {

@@ -11,7 +11,7 @@ use tidewater_dataflow::Epoch;
 use crate::history::Journal;
 use crate::ids::{SegmentId, Slot};
 use crate::look_up::Ring;
-use crate::parts::{Parts, Settled};
+use crate::parts::{GiantSizes, Parts, Settled};
 use crate::shard::Shard;
 use crate::trail::ring_at_home;
 
@@ -24,6 +24,7 @@ const KEPT_EPOCHS: u64 = 16;
 pub struct Solved {
     epoch: Epoch,
     parts: Option<Parts>,
+    giants: GiantSizes,
     /// The parts of accounts that have moved here and then lost their links, so that they have no slot.
     slotless: Option<BTreeMap<u64, SegmentId>>,
     /// By the ring's name.
@@ -86,7 +87,7 @@ impl Solved {
         let has_followed = self.epoch.next() == epoch && journal.has_a_past();
         self.lists.retain(|_, it| has_followed && epoch.0 - it.read_in.0 <= KEPT_EPOCHS);
         (self.epoch, self.slotless, self.parts) = (epoch, None, None);
-        self.parts = Some(Parts::new(journal, shard));
+        self.parts = Some(Parts::new(journal, shard, &mut self.giants));
         self.follow(journal, shard);
         let mut settled = self.parts().settled().to_vec();
         for part in &mut settled {

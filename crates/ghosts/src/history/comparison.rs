@@ -6,16 +6,17 @@
 //! - A *stayer* has kept its tree. If that had one alias before and after, the giant has changed and nothing else.
 
 use fixedbitset::FixedBitSet;
+use tidewater_dataflow::Epoch;
 
 use super::facts::{Kind, Member, Next, Node};
 use super::journal::Journal;
 use super::keys::in_order;
+use super::trees::lower_trees;
 use crate::forest::Tier;
 use crate::ids::Slot;
 use crate::look_up::Ring;
 use crate::map::Map;
 use crate::shard::Shard;
-use crate::top::Verdict;
 
 /// So many slots ahead are fetched.
 const AHEAD: usize = 16;
@@ -52,6 +53,7 @@ pub struct Newcomer {
 pub struct Stayers {
     pub of: u32,
     pub old: Ring,
+    pub old_alias: Option<u32>,
     pub new: Outcome,
 }
 
@@ -78,13 +80,17 @@ impl<'a, 's> Comparison<'a, 's> {
         let order = in_order(journal.nodes.iter().map(|it| it.0.0));
         let mut nodes = Vec::with_capacity(order.len());
         for (at, &(_, place)) in order.iter().enumerate() {
-            order.get(at + AHEAD).inspect(|it| prefetch(shard, Node(it.0)));
+            order.get(at + AHEAD).inspect(|it| Node(it.0).prefetch(shard));
             let (node, old) = journal.nodes[place as usize];
             nodes.extend((old != Next::now(shard, node)).then_some((node, old)));
         }
         let old_nodes = nodes.iter().map(|it| (it.0.0, it.1)).collect();
         let continues = journal.giants.iter().copied().collect();
         Self { shard, journal, slots, nodes, old_nodes, continues }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.journal.epoch
     }
 
     /// Whether the feed takes `old`'s accounts to `new` without naming them. A small ring that has the name of an old
@@ -115,12 +121,11 @@ impl<'a, 's> Comparison<'a, 's> {
                     self.shard.forest.prefetch_tree(Tier::Lower, old.tree);
                     self.shard.forest.prefetch_tree(Tier::Lower, new.tree);
                 }
-                let was_here = old.is_at_home() && old.id == new.id;
-                if !new.is_at_home() || was_here && old.tree == new.tree {
+                if !new.is_at_home() || is_stayer(&old, &new) {
                     continue;
                 }
                 let old = match old.tree {
-                    1.. if was_here => {
+                    1.. if old.id == new.id => {
                         olds.get(old.tree, |it| self.old(Node::new(Kind::Tree, it)).map(|it| it.0))
                     }
                     _ => arrivals.remove(&new.id),
@@ -150,78 +155,70 @@ impl<'a, 's> Comparison<'a, 's> {
         slots
     }
 
+    /// The old alias of each account that was in a giant here, and has left its tree or this worker.
+    pub fn leavers(&self) -> impl Iterator<Item = u32> {
+        let (left, mut aliases) =
+            (self.slots.iter().filter(|it| !is_stayer(&it.1, &it.2)), Recent::new());
+        left.filter_map(move |it| {
+            aliases.get(it.1.tree, |it| self.old(Node::new(Kind::Tree, it))?.1)
+        })
+    }
+
     /// The lower trees whose stayers have another ring or another alias, in ascending order.
     pub fn trees(&self) -> Vec<Stayers> {
-        let (forest, mut trees, mut walked) = (&self.shard.forest, Vec::new(), Vec::new());
-        let candidate = |&(node, old): &(Node, Next)| {
-            Some(match node.kind() {
-                _ if old == Next::Nothing => return None,
+        let (mut lower_nodes, mut upper_nodes) = (Vec::new(), Vec::new());
+        for &(node, _) in self.nodes.iter().filter(|it| it.1 != Next::Nothing) {
+            let (tier, tree) = match node.kind() {
                 Kind::Tree => (Tier::Lower, node.index()),
-                Kind::UpperSlot => (Tier::Lower, forest.tree_of_upper(node.index())),
+                Kind::UpperSlot => (Tier::Lower, self.shard.forest.tree_of_upper(node.index())),
                 Kind::UpperTree => (Tier::Upper, node.index()),
-                Kind::Port => self.shard.tree_of_port(node.index())?,
-                Kind::Alias => return None,
-            })
-        };
-        let candidates = Vec::from_iter(self.nodes.iter().filter_map(candidate));
-        for (at, &(tier, tree)) in candidates.iter().enumerate() {
-            candidates.get(at + AHEAD).inspect(|it| forest.prefetch_tree(it.0, it.1));
-            let Some(stayers) = self.stayers(tier, tree) else { continue };
-            if tier == Tier::Lower {
-                trees.push(stayers);
-            } else {
-                forest.walk(tier, tree, &mut walked);
-                let lower = walked.iter().map(|&it| forest.tree_of_upper(it));
-                trees.extend(lower.filter_map(|it| self.stayers(Tier::Lower, it)));
-            }
+                Kind::Port => self.shard.tree_of_port(node.index()).unwrap_or((Tier::Lower, 0)),
+                Kind::Alias => continue,
+            };
+            let nodes = if tier == Tier::Lower { &mut lower_nodes } else { &mut upper_nodes };
+            nodes.extend((tree != 0).then(|| Node::tree(tier, tree)));
         }
-        trees.sort_unstable_by_key(|it| it.of);
-        trees.dedup_by_key(|it| it.of);
-        trees
+        for upper in self.stayers(upper_nodes) {
+            lower_trees(self.shard, (Tier::Upper, upper.of), |it| lower_nodes.extend(lower(it)));
+        }
+        self.stayers(lower_nodes)
     }
 
-    /// The aliases that stand for another ring than they did, or for one that does not continue it.
+    /// The aliases that stand for another ring than they did, or for one that does not continue it, in ascending order.
     pub fn giants(&self) -> Vec<Stayers> {
-        let stayers = |&(alias, _): &(u32, _)| {
-            let node = Node::new(Kind::Alias, alias);
-            let (old, new) = (self.old(node)?.0, self.outcome(node)?);
-            (old != new.ring || !self.stays(Some(old), &new)).then_some(Stayers {
-                of: alias,
-                old,
-                new,
-            })
-        };
-        let mut giants = Vec::from_iter(self.journal.giants.iter().filter_map(stayers));
-        giants.sort_unstable_by_key(|it| it.of);
-        giants.dedup_by_key(|it| it.of);
-        giants
+        let aliases = self.journal.giants.iter().map(|it| Node::new(Kind::Alias, it.0)).collect();
+        self.changed(aliases, |it| it.old != it.new.ring || !self.stays(Some(it.old), &it.new))
     }
 
-    /// For each of these `giants`, the trees of either tier whose own totals count in it. It reads every port.
-    pub fn trees_in(&self, giants: &[Stayers]) -> Vec<Vec<(Tier, u32)>> {
-        let mut trees = vec![Vec::new(); giants.len()];
-        for port in 0..if giants.is_empty() { 0 } else { self.shard.ports() } {
-            if let Some(Verdict::Giant(alias)) = self.shard.verdict(port)
-                && let Ok(place) = giants.binary_search_by_key(&alias, |it| it.of)
-                && let Some((tier, tree)) = self.shard.tree_of_port(port)
-                && self.shard.forest.tree(tier, tree).upper == 0
-            {
-                trees[place].push((tier, tree));
-            }
+    /// Those of some lower trees that were part of the giant with the alias that they have now.
+    pub(super) fn with_same_alias(&self, trees: impl Iterator<Item = u32>) -> Vec<Stayers> {
+        self.changed(trees.filter_map(lower).collect(), |it| it.old_alias == it.new.alias)
+    }
+
+    fn stayers(&self, trees: Vec<Node>) -> Vec<Stayers> {
+        self.changed(trees, |it| {
+            it.old_alias != it.new.alias || it.old_alias.is_none() && it.old != it.new.ring
+        })
+    }
+
+    /// The stayers of each of some `nodes` of one kind that had a ring and has one, if they are wanted.
+    fn changed(&self, mut nodes: Vec<Node>, is_wanted: impl Fn(&Stayers) -> bool) -> Vec<Stayers> {
+        nodes.sort_unstable();
+        nodes.dedup();
+        let mut found = Vec::new();
+        for (at, &node) in nodes.iter().enumerate() {
+            nodes.get(at + AHEAD).inspect(|it| it.prefetch(self.shard));
+            let stayers = self.outcome(node).and_then(|new| {
+                self.old(node).map(|(old, old_alias)| Stayers {
+                    of: node.index(),
+                    old,
+                    old_alias,
+                    new,
+                })
+            });
+            found.extend(stayers.filter(&is_wanted));
         }
-        trees
-    }
-
-    /// Whether a lower tree was part of the giant with that alias.
-    pub(super) fn had_alias(&self, tree: u32, alias: u32) -> bool {
-        self.old(Node::new(Kind::Tree, tree)).is_some_and(|it| it.1 == Some(alias))
-    }
-
-    fn stayers(&self, tier: Tier, tree: u32) -> Option<Stayers> {
-        let node = (tree != 0).then(|| Node::tree(tier, tree))?;
-        let (new, (old, old_alias)) = (self.outcome(node)?, self.old(node)?);
-        let is_same = old_alias == new.alias && (old_alias.is_some() || old == new.ring);
-        (!is_same).then_some(Stayers { of: tree, old, new })
+        found
     }
 
     fn outcome(&self, node: Node) -> Option<Outcome> {
@@ -270,48 +267,15 @@ fn follow(mut node: Node, next: impl Fn(Node) -> Next) -> Option<(Ring, Option<u
     }
 }
 
+fn is_stayer(old: &Member, new: &Member) -> bool {
+    old.is_at_home() && new.is_at_home() && (old.id, old.tree) == (new.id, new.tree)
+}
+
+fn lower(tree: u32) -> Option<Node> {
+    (tree != 0).then(|| Node::new(Kind::Tree, tree))
+}
+
 /// The alias of a lower tree, if it is part of a giant.
 pub fn alias_of(shard: &Shard, tree: u32) -> Option<u32> {
-    follow(Node::new(Kind::Tree, tree), |it| Next::now(shard, it))?.1
-}
-
-/// Tells of each lower tree in a tree of either tier.
-pub fn lower_trees(shard: &Shard, (tier, tree): (Tier, u32), mut each: impl FnMut(u32)) {
-    if tier == Tier::Lower {
-        return each(tree);
-    }
-    let mut slots = Vec::new();
-    shard.forest.walk(tier, tree, &mut slots);
-    slots.into_iter().for_each(|it| each(shard.forest.tree_of_upper(it)));
-}
-
-/// Tells of each stayer of some lower trees, with its tree's place. The walks go side by side, so that their cache
-/// misses overlap.
-pub fn each_stayer(
-    shard: &Shard,
-    trees: &[u32],
-    newcomers: &FixedBitSet,
-    mut each: impl FnMut(usize, Slot, u64),
-) {
-    let (forest, graph) = (&shard.forest, shard.forest.graph());
-    let roots = trees.iter().map(|&it| forest.tree(Tier::Lower, it).root);
-    let (mut queue, mut done) = (Vec::from_iter(roots.zip(0u32..)), 0);
-    while let Some(&(slot, place)) = queue.get(done) {
-        done += 1;
-        queue.get(done + AHEAD + 8).inspect(|it| graph.prefetch_vertex(it.0));
-        queue.get(done + AHEAD).inspect(|it| graph.prefetch_list(it.0, 0));
-        queue.get(done + AHEAD / 2).inspect(|it| graph.prefetch_neighbours(it.0));
-        let vertex = graph.at(slot);
-        if vertex.home().is_none() && !newcomers.contains(slot as usize) {
-            each(place as usize, slot, vertex.id);
-        }
-        let is_child = |&it: &Slot| it != vertex.parent && graph.at(it).parent == slot;
-        queue.extend(graph.neighbours(slot).filter(is_child).map(|it| (it, place)));
-    }
-}
-
-fn prefetch(shard: &Shard, node: Node) {
-    if node.kind() == Kind::Tree {
-        shard.forest.prefetch_tree(Tier::Lower, node.index());
-    }
+    follow(lower(tree)?, |it| Next::now(shard, it))?.1
 }

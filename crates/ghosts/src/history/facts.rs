@@ -105,6 +105,18 @@ impl Node {
     pub fn index(self) -> u32 {
         self.0 / Self::KINDS
     }
+
+    #[inline]
+    pub fn prefetch(self, shard: &Shard) {
+        let (forest, index) = (&shard.forest, self.index());
+        match self.kind() {
+            Kind::Tree => forest.prefetch_tree(Tier::Lower, index),
+            Kind::UpperSlot => forest.graph_of(Tier::Upper).prefetch_vertex(index),
+            Kind::UpperTree => forest.prefetch_tree(Tier::Upper, index),
+            Kind::Port => shard.prefetch_verdict(index),
+            Kind::Alias => {}
+        }
+    }
 }
 
 /// Where a node leads.

@@ -5,8 +5,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::comparison::{Comparison, Stayers, each_stayer, lower_trees};
+use super::comparison::{Comparison, Stayers};
 use super::table::Table;
+use super::trees::{each_stayer, lower_trees, trees_in_giants};
 use crate::change::mix;
 use crate::forest::Tier;
 use crate::look_up::Feed;
@@ -119,17 +120,16 @@ impl Listing {
 /// The lower trees whose stayers the feed must move, each with its ring.
 fn trees_that_move(comparison: &Comparison) -> Vec<(u32, u64)> {
     let moves = |it: &Stayers| !comparison.stays(Some(it.old), &it.new);
-    let trees = comparison.trees().into_iter().filter(moves);
-    let mut trees = Vec::from_iter(trees.map(|it| (it.of, it.new.ring.id)));
-    let giants = Vec::from_iter(comparison.giants().into_iter().filter(moves));
-    for (giant, open_trees) in giants.iter().zip(comparison.trees_in(&giants)) {
-        for open in open_trees {
-            lower_trees(comparison.shard, open, |tree| {
-                let had_alias = comparison.had_alias(tree, giant.of);
-                trees.extend(had_alias.then_some((tree, giant.new.ring.id)));
-            });
+    let (shard, mut trees) = (comparison.shard, comparison.trees());
+    trees.retain(moves);
+    let giants = Vec::from_iter(comparison.giants().into_iter().filter(moves).map(|it| it.of));
+    if !giants.is_empty() {
+        let mut in_giants = Vec::new();
+        for (_, open) in trees_in_giants(shard, |it| giants.binary_search(&it).is_ok()) {
+            lower_trees(shard, open, |it| in_giants.push(it));
         }
+        trees.extend(comparison.with_same_alias(in_giants.into_iter()));
     }
-    trees.retain(|it| comparison.shard.forest.tree(Tier::Lower, it.0).accounts > 0);
-    trees
+    let trees = trees.into_iter().filter(|it| shard.forest.tree(Tier::Lower, it.of).accounts > 0);
+    trees.map(|it| (it.of, it.new.ring.id)).collect()
 }

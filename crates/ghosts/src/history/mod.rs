@@ -7,7 +7,7 @@
 //! |---|---|
 //! | What is remembered of slots, trees and verdicts | `facts` |
 //! | How an epoch is recorded, and then sealed and kept | `journal`, `sealed`, `archive`, `table` |
-//! | Which accounts an epoch has given another ring | `comparison`, `feed` |
+//! | Which accounts an epoch has given another ring | `comparison`, `trees`, `feed` |
 //! | One worker as of an epoch | `past`, `past_links`, `keys` |
 //! | What workers are asked, and how their answers are put together | `answers`, and the other files |
 
@@ -28,6 +28,7 @@ pub mod questions;
 mod sealed;
 pub mod smallest;
 mod table;
+pub mod trees;
 pub mod whole;
 
 pub use archive::{History, SavedHistory};

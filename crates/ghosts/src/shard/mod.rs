@@ -194,6 +194,11 @@ impl Shard<'_> {
     }
 
     #[inline]
+    pub fn prefetch_verdict(&self, port: u32) {
+        self.verdicts.prefetch(port);
+    }
+
+    #[inline]
     pub fn verdict(&self, port: u32) -> Option<Verdict> {
         self.verdicts.of(port)
     }

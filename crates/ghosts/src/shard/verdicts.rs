@@ -63,6 +63,11 @@ impl Verdicts<'_> {
     }
 
     #[inline]
+    pub fn prefetch(&self, port: u32) {
+        crate::fetch::prefetch(&self.by_port, port as usize);
+    }
+
+    #[inline]
     pub fn giant(&self, alias: u32) -> Option<Ring> {
         self.giants.get(&alias).copied()
     }
