@@ -1,12 +1,13 @@
 //! The messages that decide which links connect.
 //!
 //! ```text
-//!  ─ Touched, Keyed or Recheck ─▶ the smaller account's owner ─ Read ─▶ its home ─ Found ─▶ the pair's keeper
+//!  ─ Touched or Keyed ─▶ the smaller account's owner ─ (Locate ─▶ the larger's) ─ Read ─▶ the link ─ Found ─▶ its keeper
+//!  the link ─ Held ─▶ the smaller account's owner ─ Found ─▶ its keeper
 //! ```
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Router, WorkerId};
-use tidewater_rings::{BlockId, Routed};
+use tidewater_rings::Routed;
 
 use crate::pair::{Pair, keeper};
 
@@ -22,14 +23,16 @@ pub enum Message {
     Touched(Pair, i64),
     /// One more key holds a pair, or one fewer.
     Keyed(Pair, i8),
-    /// A pair and its held sum, which need only to learn whether the smaller account is muted.
-    Recheck(Pair, i64),
-    Read(BlockId, Finding),
+    /// Like `Touched`, with the held sum, so it needs only to learn whether the smaller account is muted.
+    Held(Pair, i64, i64),
+    /// To the larger account's owner, if the link lies at that account's home.
+    Locate(Finding),
+    Read(WorkerId, Finding),
     Found(Finding),
     /// An account has so many more links.
     Degree(u64, i64),
-    /// Asks for a recheck of each link that an account has in a block.
-    RecheckAll(BlockId, u64),
+    /// Asks for a recheck of each link that an account has on a worker, and if that is its home, on all.
+    RecheckAll(WorkerId, u64),
     /// One more of an account's links is cut, or one fewer.
     Cut(u64, bool),
     /// The same, for the cut links that only a sighting holds.
@@ -52,16 +55,16 @@ impl Routed for Message {
     fn worker(&self, router: &Router) -> WorkerId {
         match self {
             Self::SightedMuted(pair) => keeper(router, pair),
-            Self::AllSteps(worker) => *worker,
+            Self::AllSteps(worker) | Self::Read(worker, _) | Self::RecheckAll(worker, _) => *worker,
             Self::Sighted((account, _), _)
             | Self::Touched((account, _), _)
             | Self::Keyed((account, _), _)
-            | Self::Recheck((account, _), _)
+            | Self::Held((account, _), ..)
+            | Self::Locate(Finding { pair: (_, account), .. })
             | Self::Degree(account, _)
             | Self::Cut(account, _)
             | Self::Dormant(account, _)
             | Self::Passing(account, _) => router.worker_for(account),
-            Self::Read(block, _) | Self::RecheckAll(block, _) => block.home(router.workers()),
             Self::Found(finding) => keeper(router, &finding.pair),
         }
     }

@@ -214,7 +214,7 @@ impl Pairs {
         let (records, keys) = (self.records.now(), self.key_counts.now());
         for (pair, touched) in self.touched.iter().filter(|it| it.1.held <= 0) {
             if touched.after((*pair, touched.before(records.get(pair))), &keys, self.now).exists() {
-                out.push(Message::Recheck(*pair, touched.held));
+                out.push(Message::Held(*pair, 0, touched.held));
             }
         }
     }

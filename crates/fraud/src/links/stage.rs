@@ -1,10 +1,11 @@
 //! The order of the steps, and who handles each message.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use hashbrown::hash_map::IntoIter;
 use tidewater::{Epoch, Retention, Scope, SecretHasher, Timestamp};
-use tidewater_rings::{Applied, BlockId, Present, Reading, Stage};
+use tidewater_rings::{Applied, Present, Reading, Stage};
 
 use super::ahead::Tables;
 use super::forecast::Forecast;
@@ -56,8 +57,11 @@ pub struct Links {
     /// What the present step has yet to get through.
     causes: VecDeque<(Pair, Cause)>,
     discounted: Vec<(Pair, Option<Record>)>,
-    blocks: Vec<BlockId>,
-    rechecks: Vec<(BlockId, u64)>,
+    changes: Range<u32>,
+    uncounted: Range<u32>,
+    rechecks: Vec<u64>,
+    /// One of those accounts, and the far ends and held sums of the links that it has left.
+    recheck: (u64, Vec<(u64, i64)>),
     touched: IntoIter<Pair, Touched>,
     sweep: Sweep,
     corrections: Vec<(Pair, Reason)>,
@@ -93,8 +97,10 @@ impl Links {
             step: Step::Gather,
             counting: Counting::Off,
             causes: VecDeque::new(),
-            blocks: Vec::new(),
+            changes: 0..0,
+            uncounted: 0..0,
             rechecks: Vec::new(),
+            recheck: Default::default(),
             touched: IntoIter::default(),
             sweep: Sweep::default(),
             corrections: Vec::new(),
@@ -105,23 +111,6 @@ impl Links {
         self.muting.ignored.clone()
     }
 
-    /// Tells of the epoch's changes in a block, and if need be of all its links.
-    fn gather_from(&self, block: BlockId, graph: &mut Present, out: &mut Vec<Message>) {
-        if self.sums.may_exist() {
-            graph.changes_in(block, |(account, far, delta)| {
-                out.extend((account < far).then_some(Message::Touched((account, far), delta)));
-            });
-        }
-        if self.counting == Counting::Afresh {
-            for (account, ..) in graph.ends(block, None).filter(|end| end.2 > 0) {
-                match out.last_mut() {
-                    Some(Message::Degree(last, links)) if *last == account => *links += 1,
-                    _ => out.push(Message::Degree(account, 1)),
-                }
-            }
-        }
-    }
-
     /// Nothing lapses in an epoch that an earlier release closed, which has no time.
     fn time_of(&self, epoch: Epoch) -> Timestamp {
         Timestamp((self.closed_at)(epoch).unwrap_or(i64::MIN))
@@ -130,8 +119,7 @@ impl Links {
     fn mute(&mut self, graph: &Present, out: &mut Vec<Message>) {
         self.step = Step::Mute;
         for account in self.muting.decide(graph.epoch()) {
-            let blocks = graph.blocks_of(account).into_iter();
-            out.extend(blocks.map(|block| Message::RecheckAll(block, account)));
+            out.extend(graph.home_of(account).map(|home| Message::RecheckAll(home, account)));
         }
         self.pairs.recheck(out);
     }
@@ -145,10 +133,16 @@ impl Links {
         Finding { pair, delta, held, more_keys: 0, is_smaller_muted: self.muting.is_muted(pair.0) }
     }
 
-    /// Sends a finding on by way of the block that has its pair, if any does.
+    /// On the smaller account's owner: sends a finding on by way of its link.
     fn look_up(finding: Finding, graph: &Present, out: &mut Vec<Message>) {
-        let block = graph.block_of_end(finding.pair.0, finding.pair.1);
-        out.push(block.map_or(Message::Found(finding), |it| Message::Read(it, finding)));
+        out.push(match graph.key_of(finding.pair) {
+            key if key == finding.pair.0 => Self::to_home_of(key, finding, graph),
+            _ => Message::Locate(finding),
+        });
+    }
+
+    fn to_home_of(key: u64, finding: Finding, graph: &Present) -> Message {
+        graph.home_of(key).map_or(Message::Found(finding), |home| Message::Read(home, finding))
     }
 }
 
@@ -158,7 +152,7 @@ impl Stage for Links {
     type Note = Note;
 
     fn begin_epoch(&mut self, epoch: Epoch) -> bool {
-        (self.causes, self.rechecks, self.sweep) = Default::default();
+        (self.causes, self.rechecks, self.recheck, self.sweep) = Default::default();
         (self.epoch, self.discounted) = (Some(epoch), Vec::new());
         self.upcoming.retain(|&it, _| it >= epoch);
         let runs =
@@ -177,7 +171,7 @@ impl Stage for Links {
         runs
     }
 
-    fn survey(&mut self, graph: &Present, out: &mut Vec<Note>) -> bool {
+    fn survey(&mut self, graph: &mut Present, out: &mut Vec<Note>) -> bool {
         if self.muting.begin_recount() {
             let passing = self.pairs.records.passing_links(self.hasher);
             out.extend(passing.into_iter().map(|it| Note::Passing(it.0, it.1)));
@@ -268,15 +262,18 @@ impl Stage for Links {
         self.pairs.follow_leap((epoch, now), sightings, &mut self.causes, out);
         self.keys.start(epoch, now);
 
-        let reads_blocks = self.sums.may_exist() || self.counting == Counting::Afresh;
-        if !(takes_all_steps || reads_blocks || (self.has_skipped)(epoch)) {
+        let reads_links = self.sums.may_exist() || self.counting == Counting::Afresh;
+        if !(takes_all_steps || reads_links || (self.has_skipped)(epoch)) {
             self.pairs.start_without_sweep(now);
             return self.mute(graph, out);
         }
         self.pairs.start(now, ahead.take_left(), self.counting == Counting::Afresh);
-        (self.step, self.blocks) =
-            (Step::Gather, if reads_blocks { graph.blocks() } else { Vec::new() });
+        self.step = Step::Gather;
+        if self.counting == Counting::Afresh {
+            self.uncounted = graph.pages();
+        }
         if self.sums.may_exist() {
+            self.changes = graph.pages_of_changes();
             self.discounted.extend(ahead.into_corrected());
         }
     }
@@ -312,15 +309,25 @@ impl Stage for Links {
         let sent = out.len();
         if !self.corrections.is_empty() {
             self.correct(graph, out);
-        } else if let Some(block) = self.blocks.pop() {
-            self.gather_from(block, graph, out);
+        } else if let Some(page) = self.changes.next() {
+            graph.changes(page, |pair, delta, held| {
+                out.push(
+                    held.map_or(Message::Touched(pair, delta), |it| Message::Held(pair, delta, it)),
+                );
+            });
+        } else if let Some(page) = self.uncounted.next() {
+            graph.live_ends(page, |account, ends| out.push(Message::Degree(account, ends.into())));
         } else if self.step == Step::Gather {
             self.keys.work(graph.epoch(), |pair, more| out.push(Message::Keyed(pair, more)))?;
             out.extend(self.keys.dormant.take_changes().map(|it| Message::Dormant(it.0, it.1)));
-        } else if let Some((block, account)) = self.rechecks.pop() {
-            let ends = graph.ends(block, Some(account));
-            let links = ends.filter(|end| end.2 > 0 || end.2 == HELD_WHILE_CUT);
-            out.extend(links.map(|(a, b, held)| Message::Recheck((a.min(b), a.max(b)), held)));
+        } else if let (account, ends @ [_, ..]) = (self.recheck.0, &self.recheck.1[..]) {
+            let (rest, some) = ends.split_at(ends.len().saturating_sub(AT_A_TIME));
+            let pair = |far: u64| (account.min(far), account.max(far));
+            out.extend(some.iter().map(|&(far, held)| Message::Held(pair(far), 0, held)));
+            self.recheck.1.truncate(rest.len());
+        } else if let Some(account) = self.rechecks.pop() {
+            let links = graph.ends(account).filter(|end| end.1 > 0 || end.1 == HELD_WHILE_CUT);
+            self.recheck = (account, links.collect());
         } else if self.touched.len() > 0 {
             let some = self.touched.by_ref().take(AT_A_TIME);
             self.corrections.extend(some.map(|(pair, it)| (pair, Reason::Touched(it))));
@@ -343,8 +350,10 @@ impl Stage for Links {
 
     fn reads(message: &Message) -> Option<Reading> {
         match *message {
-            Message::Touched(pair, _) | Message::Keyed(pair, _) => Some(Reading::Blocks(pair.0)),
-            Message::Read(block, Finding { pair, .. }) => Some(Reading::Sum(block, pair.0, pair.1)),
+            Message::Touched((account, _), _)
+            | Message::Keyed((account, _), _)
+            | Message::Locate(Finding { pair: (_, account), .. }) => Some(Reading::Home(account)),
+            Message::Read(_, Finding { pair, .. }) => Some(Reading::Sum(pair.0, pair.1)),
             _ => None,
         }
     }
@@ -371,11 +380,13 @@ impl Stage for Links {
             Message::Keyed(pair, more_keys) => {
                 Self::look_up(Finding { more_keys, ..self.finding(pair, 0, 0) }, graph, out)
             }
-            Message::Read(block, it) => {
-                let held = graph.sum(block, it.pair.0, it.pair.1);
-                out.push(Message::Found(Finding { held, ..it }));
+            Message::Locate(it) => out.push(Self::to_home_of(it.pair.1, it, graph)),
+            Message::Read(_, it) => {
+                out.push(Message::Found(Finding { held: graph.sum(it.pair), ..it }))
             }
-            Message::Recheck(pair, held) => out.push(Message::Found(self.finding(pair, 0, held))),
+            Message::Held(pair, delta, held) => {
+                out.push(Message::Found(self.finding(pair, delta, held)))
+            }
             Message::Found(Finding { pair, held, is_smaller_muted, .. })
                 if self.step == Step::Mute && !self.pairs.is_touched(pair) =>
             {
@@ -392,7 +403,10 @@ impl Stage for Links {
                 self.pairs.note(finding, matters);
             }
             Message::Degree(account, more) => self.muting.add_links(account, more),
-            Message::RecheckAll(block, account) => self.rechecks.push((block, account)),
+            Message::RecheckAll(_, account) => {
+                graph.ghosts_of(account, |worker| out.push(Message::RecheckAll(worker, account)));
+                self.rechecks.push(account);
+            }
             Message::Cut(account, is_cut) => self.muting.count_cut(graph.epoch(), account, is_cut),
             Message::Dormant(account, is_more) => {
                 self.dormant_ends.iter().for_each(|it| it.count(account, is_more))

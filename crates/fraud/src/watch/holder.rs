@@ -1,20 +1,20 @@
-//! What one worker knows of the rings that it has segments of.
+//! What one worker knows of the rings that it has accounts of.
 //!
 //! A ring is *watched* if it has a flagged member, or an account from a ring that had one. It is unchanged
-//! exactly if all its segments come from a ring of the same name and size.
+//! exactly if all its parts come from a ring of the same name and size.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use hashbrown::HashMap;
 use tidewater::SecretHasher;
-use tidewater_rings::{BlockId, Present, Ring, SegmentId, Settled};
+use tidewater_rings::{Present, Ring, SegmentId, Settled, Trail};
 
-use super::message::{Fate, Flag, Message, ToHolder, ToKeeper};
-use crate::alerts::{LISTED, Remains, Share, keep_smallest};
+use super::message::{Fate, Flag, List, Message, Rest, ToHolder, ToKeeper};
+use crate::alerts::{LISTED, Remains, Share};
 use crate::reserve::MOST_WATCHED;
 
-/// A smaller ring is unlikely to have [`LISTED`] segments, which a bound on its smallest members takes.
+/// A smaller ring gains little by a bound on its smallest members.
 const GIANT: u64 = 4 * LISTED as u64;
 
 pub struct Holder {
@@ -27,8 +27,8 @@ pub struct Holder {
     watched: Vec<Watched>,
     flags: BTreeMap<u64, Flags>,
     flagged_old_rings: BTreeSet<u64>,
-    /// The flags in segments that were not solved, being the very rings that they were.
-    quiet: Vec<(SegmentId, Flag)>,
+    /// The flags of accounts that are in no part, each with its ring's id. From round 1 on they are in that order.
+    of_rests: Vec<(u64, Flag)>,
     /// The rings that are all on this worker and have an alert, until their round begins, and then until it is sent.
     due: Vec<u64>,
     unsent: Vec<u64>,
@@ -55,7 +55,8 @@ struct Flags {
 
 impl Holder {
     pub fn new(hasher: SecretHasher) -> Self {
-        let (segments, by_old_ring, watched, flags, flagged_old_rings, quiet) = Default::default();
+        let (segments, by_old_ring, watched, flags, flagged_old_rings, of_rests) =
+            Default::default();
         let places = HashMap::with_hasher(hasher);
         Self {
             segments,
@@ -64,7 +65,7 @@ impl Holder {
             watched,
             flags,
             flagged_old_rings,
-            quiet,
+            of_rests,
             due: Vec::new(),
             unsent: Vec::new(),
             watched_accounts: 0,
@@ -83,7 +84,10 @@ impl Holder {
             }
             let (is_shared, is_changed) = (is_shared(parts), is_changed(parts));
             if is_shared {
-                out.push(Message::ToKeeper(ring.id, ToKeeper::Has(graph.worker(), is_changed)));
+                out.push(Message::ToKeeper(
+                    ring.id,
+                    ToKeeper::Has(graph.worker(), accounts(parts), is_changed),
+                ));
             }
             for part in parts {
                 let place = self.places.len() as u32;
@@ -117,23 +121,25 @@ impl Holder {
         let fate =
             |it: &Settled| if it.old == Some(it.ring) { Fate::Same } else { Fate::In(it.ring.id) };
         let fate = parts.clone().map(fate).reduce(Fate::and).expect("there is a part");
-        out.push(Message::ToKeeper(id, ToKeeper::Had(graph.worker(), fate)));
-        let staying = parts.filter(|it| it.stays && it.ring.size >= GIANT);
-        let mut sample = Vec::from_iter(staying.map(|it| it.least));
-        if !sample.is_empty() {
-            tidewater_rings::keep_smallest(
-                &mut sample,
-                4 * LISTED.div_ceil(graph.workers() as usize),
-            );
+        let accounts = parts.map(|it| it.accounts).sum();
+        out.push(Message::ToKeeper(id, ToKeeper::Had(graph.worker(), accounts, fate)));
+    }
+
+    /// Sends a few of the smallest accounts that have stayed in a giant ring. All holders' give its keeper a bound.
+    fn send_sample(&self, id: u64, graph: &mut Present, out: &mut Vec<Message>) {
+        let count = 4 * LISTED.div_ceil(graph.workers() as usize);
+        let parts = self.parts_of_old(id).iter().map(|it| &self.segments[it.1 as usize]);
+        let mut staying = parts.filter(|it| it.stays && it.ring.size >= GIANT).peekable();
+        if count < LISTED && staying.peek().is_some() {
+            let sample = graph.smallest(staying, count, u64::MAX);
             out.push(Message::ToKeeper(id, ToKeeper::Stayed(sample.into())));
         }
     }
 
-    pub fn flag(&mut self, block: BlockId, flag: Flag, graph: &Present, out: &mut Vec<Message>) {
-        let segment = graph.segment_of(block, flag.account);
-        let Some(&place) = self.places.get(&segment) else {
-            self.watched_accounts += graph.most_accounts(segment).min(MOST_WATCHED);
-            return self.quiet.push((segment, flag));
+    pub fn flag(&mut self, flag: Flag, graph: &mut Present, out: &mut Vec<Message>) {
+        let place = match graph.part_of(flag.account) {
+            Ok(part) => self.places[&part],
+            Err(ring) => return self.flag_in_rest(ring, flag, out),
         };
         let Settled { old, ring, .. } = self.segments[place as usize];
         if let Some(old) = old.filter(|_| flag.was)
@@ -152,9 +158,40 @@ impl Holder {
             of_ring.were_alone.push(flag.account);
             out.push(Message::ToKeeper(
                 flag.account,
-                ToKeeper::Had(graph.worker(), Fate::In(ring.id)),
+                ToKeeper::Had(graph.worker(), 1, Fate::In(ring.id)),
             ));
         }
+    }
+
+    fn flag_in_rest(&mut self, ring: Ring, flag: Flag, out: &mut Vec<Message>) {
+        self.watched_accounts += ring.size.min(MOST_WATCHED);
+        if ring.size > 1 {
+            self.of_rests.push((ring.id, flag));
+        }
+        if flag.was != flag.is {
+            out.push(match ring.size {
+                1 => of_lone_account(flag, self.tells_news),
+                size => Message::ToKeeper(ring.id, ToKeeper::IsWatched(size, true)),
+            });
+        }
+    }
+
+    /// Passes a keeper's question on, and answers it for any of the ring's rest that the `trail` has led to.
+    pub fn send_rest(&self, trail: Trail, rest: Rest, graph: &mut Present, out: &mut Vec<Message>) {
+        let (ring, count) = (rest.ring, if rest.list == List::None { 0 } else { LISTED });
+        let onward = |trail| out.push(Message::Rest(trail, rest));
+        let Some(smallest) = graph.follow(trail, ring, count, onward) else { return };
+        let flags = &self.of_rests[self.of_rests.partition_point(|it| it.0 < ring.id)..];
+        let flags = flags.iter().take_while(|it| it.0 == ring.id).map(|it| (it.1, ring.size));
+        let mut share = share_of_flags(ring, &Vec::from_iter(flags), self.tells_news);
+        if rest.list == List::Remains {
+            let mut remains = Remains::default();
+            remains.add(ring.id, &smallest);
+            out.push(Message::ToKeeper(ring.id, ToKeeper::Remains(remains)));
+        } else {
+            share.joined = smallest;
+        }
+        out.push(Message::ToKeeper(ring.id, ToKeeper::Share(share.into())));
     }
 
     pub fn handle(
@@ -170,6 +207,7 @@ impl Holder {
                 for place in self.places_of_old(id) {
                     self.watch(self.segments[place].ring.id, false, out);
                 }
+                self.send_sample(id, graph, out);
             }
             ToHolder::SendShare => out.push(self.share(id, graph)),
             ToHolder::SendRemains(bound) => {
@@ -189,7 +227,7 @@ impl Holder {
 
     /// Whether [`Self::send_whole_rings`] may have anything to send.
     pub fn may_have_alerts(&self) -> bool {
-        !self.due.is_empty() || self.quiet.iter().any(|(_, it)| it.was != it.is)
+        !self.due.is_empty()
     }
 
     /// Sends one more of the alerts that [`Self::send_whole_rings`] has left, if there is one.
@@ -197,20 +235,11 @@ impl Holder {
         self.unsent.pop().map(|id| out.push(self.share(id, graph)))
     }
 
-    /// Begins to send the alerts of the rings that are all on this worker. Those of the rings that were solved
-    /// can be one for each account, so they go a step at a time.
-    pub fn send_whole_rings(&mut self, graph: &mut Present, out: &mut Vec<Message>) {
+    /// Begins to send the alerts of the rings that are all in this worker's parts. They can be one for each account,
+    /// so they go a step at a time.
+    pub fn send_whole_rings(&mut self) {
         self.unsent = std::mem::take(&mut self.due);
-        let mut quiet = std::mem::take(&mut self.quiet);
-        let changed = quiet.iter().filter(|(_, flag)| flag.was != flag.is);
-        let changed = BTreeSet::from_iter(changed.map(|it| it.0));
-        quiet.retain(|it| changed.contains(&it.0));
-        quiet.sort_unstable_by_key(|it| it.0);
-        for flags in quiet.chunk_by(|a, b| a.0 == b.0) {
-            let (segment, flags) = (flags[0].0, Vec::from_iter(flags.iter().map(|it| it.1)));
-            let members = graph.members(segment);
-            out.push(of_unchanged_ring(members, &flags, self.tells_news));
-        }
+        self.of_rests.sort_unstable_by_key(|it| it.0);
     }
 
     fn watch(&mut self, id: u64, has_changed_flag: bool, out: &mut Vec<Message>) {
@@ -223,8 +252,9 @@ impl Holder {
         let parts = &self.segments[self.places_of(id)];
         let is_due = if is_changed(parts) { is_new } else { has_changed_flag };
         if is_shared(parts) {
-            // Other workers have some of the ring, so its keeper decides on an alert.
-            out.push(Message::ToKeeper(id, ToKeeper::IsWatched(has_changed_flag)));
+            // These parts are not all of the ring, so its keeper decides on an alert.
+            let size = parts[0].ring.size;
+            out.push(Message::ToKeeper(id, ToKeeper::IsWatched(size, has_changed_flag)));
         } else if is_due {
             self.due.push(id);
         }
@@ -265,16 +295,13 @@ impl Holder {
     }
 }
 
-/// The alert of a ring that has the same `members` as before, and other `flags`.
-pub fn of_unchanged_ring(mut members: Vec<u64>, flags: &[Flag], tells_news: bool) -> Message {
-    let size = members.len() as u64;
-    keep_smallest(&mut members);
-    let ring = Ring { id: members[0], size };
-    let sized = Vec::from_iter(flags.iter().map(|&it| (it, size)));
-    let mut share = share_of_flags(ring, &sized, tells_news);
-    match flags.iter().any(|flag| flag.was) {
-        true => share.add_from(ring, size),
-        false => share.joined = members,
+/// The alert of an account that was alone and still is, and whose flag has changed.
+pub fn of_lone_account(flag: Flag, tells_news: bool) -> Message {
+    let ring = Ring { id: flag.account, size: 1 };
+    let mut share = share_of_flags(ring, &[(flag, 1)], tells_news);
+    match flag.was {
+        true => share.add_from(ring, 1),
+        false => share.joined = vec![ring.id],
     }
     Message::ToKeeper(ring.id, ToKeeper::Share(share.into()))
 }
@@ -288,8 +315,12 @@ fn share_of_flags(ring: Ring, flags: &[(Flag, u64)], tells_news: bool) -> Share 
         .with_cleared(cleared.map(|(flag, _)| flag.account).collect())
 }
 
+fn accounts(parts: &[Settled]) -> u64 {
+    parts.iter().map(|part| part.accounts).sum()
+}
+
 fn is_shared(parts: &[Settled]) -> bool {
-    parts.iter().map(|part| part.accounts).sum::<u64>() < parts[0].ring.size
+    accounts(parts) < parts[0].ring.size
 }
 
 fn is_changed(parts: &[Settled]) -> bool {

@@ -1,7 +1,8 @@
 //! The stage after solving, which finds the epoch's alerts and counts each ring's flags and kinds.
 //!
-//! A ring's segments may be on many workers, its *holders*. What is known of the whole ring is gathered by
-//! its *keeper*, the worker that its id hashes to.
+//! A ring's accounts may be on many workers, its *holders*. What is known of the whole ring is gathered by
+//! its *keeper*, the worker that its id hashes to. The rings list the accounts whose ring has changed its name or size,
+//! as *parts*. A ring's other accounts are its *rest*, which the keeper looks for only if the ring has an alert.
 //!
 //! | Round | What happens |
 //! |--:|---|

@@ -3,7 +3,7 @@
 use tidewater::{Epoch, Retention, Scope, SecretHasher, SegmentSet};
 use tidewater_rings::{Present, Reading, Stage};
 
-use super::holder::{Holder, of_unchanged_ring};
+use super::holder::{Holder, of_lone_account};
 use super::keeper::Keeper;
 use super::kinds;
 use super::message::{Check, Flag, Message};
@@ -71,11 +71,9 @@ impl Watch {
     }
 
     fn tell_holder(&self, flag: Flag, graph: &Present, out: &mut Vec<Message>) {
-        match graph.block_of(flag.account) {
-            Some(block) => out.push(Message::Flag(block, flag)),
-            None if flag.was != flag.is => {
-                out.push(of_unchanged_ring(vec![flag.account], &[flag], self.holder.tells_news))
-            }
+        match graph.home_of(flag.account) {
+            Some(home) => out.push(Message::Flag(home, flag)),
+            None if flag.was != flag.is => out.push(of_lone_account(flag, self.holder.tells_news)),
             None => {}
         }
     }
@@ -128,8 +126,8 @@ impl Stage for Watch {
     fn begin(&mut self, round: u32, graph: &mut Present, out: &mut Vec<Message>) {
         self.round = round;
         if round == 1 {
-            self.keeper.ask_holders(out);
-            self.holder.send_whole_rings(graph, out);
+            self.keeper.ask_holders(&self.flagged_rings);
+            self.holder.send_whole_rings();
             self.kinds.iter_mut().for_each(|kinds| send_kinds(kinds.pass_on(), out));
         } else {
             self.kinds.iter_mut().for_each(|kinds| kinds.finish(graph.epoch()));
@@ -163,23 +161,23 @@ impl Stage for Watch {
         out: &mut Vec<Message>,
     ) -> Option<usize> {
         self.unused.iter_mut().for_each(|it| it.release(graph.epoch()));
-        self.holder.send_next(graph, out).map(|()| 1)
+        self.keeper.ask_next(graph, out).or_else(|| self.holder.send_next(graph, out)).map(|()| 1)
     }
 
     fn reads(message: &Message) -> Option<Reading> {
         match *message {
-            Message::Flag(block, Flag { account, .. })
-            | Message::Unused(account, Check::Ends(block, _)) => {
-                Some(Reading::Segment(block, account))
+            Message::Flag(_, Flag { account, .. }) | Message::Unused(account, Check::Ends(_)) => {
+                Some(Reading::Account(account))
             }
-            Message::Unused(account, Check::Marks(_)) => Some(Reading::Blocks(account)),
+            Message::Unused(account, Check::Marks(false)) => Some(Reading::Home(account)),
             _ => None,
         }
     }
 
     fn handle(&mut self, message: Message, graph: &mut Present, out: &mut Vec<Message>) {
         match message {
-            Message::Flag(block, flag) => self.holder.flag(block, flag, graph, out),
+            Message::Flag(_, flag) => self.holder.flag(flag, graph, out),
+            Message::Rest(trail, rest) => self.holder.send_rest(trail, rest, graph, out),
             Message::ToHolder(_, ring, message) => self.holder.handle(ring, message, graph, out),
             Message::ToKeeper(ring, it) => self.keeper.handle((ring, it), &self.flagged_rings, out),
             Message::Kinds(ring, term) => {

@@ -5,12 +5,14 @@
 //! Every other id must be found in this very epoch, or the codes would depend on more than the input.
 //!
 //! ```text
-//!  an end has changed ─▶ its home ─┐
-//!  new, or a mark cleared ─────────┴▶ owner ─▶ the homes of its other blocks ─▶ registrar
+//!  its last end has gone ─▶ its home ─▶ owner ─────────────▶ registrar
+//!  new, or a mark cleared ────────────▶ owner ─▶ its home ─▶ registrar
 //! ```
 
+use std::ops::Range;
+
 use tidewater::{Epoch, Scope, SegmentSet, Timestamp};
-use tidewater_rings::{BlockId, Present};
+use tidewater_rings::Present;
 
 use super::message::{Check, Message};
 use crate::dated::Dated;
@@ -29,7 +31,7 @@ pub struct Unused {
     closed_at: Box<dyn Fn(Epoch) -> Option<i64> + Send>,
     now: Option<Timestamp>,
     /// What the round has yet to get through.
-    blocks: Vec<BlockId>,
+    emptied: Range<u32>,
     /// The codes that are to be released together.
     passed: Vec<u64>,
 }
@@ -42,15 +44,7 @@ impl Unused {
         dormant: DormantEnds,
     ) -> Self {
         let closed_at = Box::new(scope.closed_at());
-        Self {
-            registrar,
-            marks,
-            dormant,
-            closed_at,
-            now: None,
-            blocks: Vec::new(),
-            passed: Vec::new(),
-        }
+        Self { registrar, marks, dormant, closed_at, now: None, emptied: 0..0, passed: Vec::new() }
     }
 
     /// So many epochs have just `given_way` for want of memory. The register is swept as if they had passed.
@@ -66,18 +60,19 @@ impl Unused {
     }
 
     pub fn start(&mut self, graph: &Present) {
-        (self.blocks, self.now) = (graph.blocks(), (self.closed_at)(graph.epoch()).map(Timestamp));
+        (self.emptied, self.now) =
+            (graph.pages_of_emptied(), (self.closed_at)(graph.epoch()).map(Timestamp));
         self.registrar.unsettled().rows = Vec::new();
     }
 
     /// Enters some new ids or sends some accounts to be checked, and returns how many, unless all is done.
     pub fn work(&mut self, graph: &mut Present, out: &mut Vec<Message>) -> Option<usize> {
-        if let Some(block) = self.blocks.pop() {
-            let emptied = |account| out.push(Message::Unused(account, Check::Marks(Some(block))));
-            return Some(1 + graph.emptied_accounts(block, emptied));
+        if let Some(page) = self.emptied.next() {
+            graph.emptied(page, |account| out.push(Message::Unused(account, Check::Marks(true))));
+            return Some(AT_A_TIME);
         }
         let Unsettled { newcomers, candidates, .. } = &mut *self.registrar.unsettled();
-        let check = |code| Message::Unused(code, Check::Marks(None));
+        let check = |code| Message::Unused(code, Check::Marks(false));
         let entered =
             newcomers.enter_some(&self.registrar.register, graph.epoch(), |_, code, until| {
                 // A sighting that is in force has given it an end.
@@ -101,23 +96,16 @@ impl Unused {
     }
 
     pub fn handle(&mut self, account: u64, check: Check, graph: &Present, out: &mut Vec<Message>) {
-        let has_end = |block| graph.ends(block, Some(account)).any(|end| end.2 != 0);
         let is_marked = || {
             self.marks.iter().any(|it| it.now().contains_key(&account)) || self.dormant.has(account)
         };
-        let in_each = |mut blocks: Vec<BlockId>| match blocks.pop() {
-            Some(block) => Check::Ends(block, blocks.into()),
-            None => Check::Passed,
-        };
         let next = match check {
-            Check::Marks(emptied) if !is_marked() => {
-                let mut blocks = graph.blocks_of(account);
-                blocks.retain(|&it| Some(it) != emptied);
-                in_each(blocks)
-            }
-            Check::Ends(block, rest) if !has_end(block) => in_each(rest.into()),
+            Check::Marks(_) if is_marked() => return,
+            Check::Marks(true) => Check::Passed,
+            Check::Marks(false) => graph.home_of(account).map_or(Check::Passed, Check::Ends),
+            Check::Ends(_) if graph.has_ends(account) => return,
+            Check::Ends(_) => Check::Passed,
             Check::Passed => return self.passed.push(account),
-            _ => return,
         };
         out.push(Message::Unused(account, next));
     }

@@ -134,12 +134,7 @@ fn pairs_with_large_sums_are_unlinked_sighted_cut_and_released() {
 #[test]
 fn alerts_are_right_as_a_giant_ring_sheds_splits_and_mends() {
     for seed in seeds(50) {
-        let brisk = |random: &mut Rng| Limits {
-            step: 500,
-            in_flight: 2000,
-            block: 10_000,
-            ..Limits::tiny(random)
-        };
+        let brisk = |random: &mut Rng| Limits { step: 500, ..Limits::tiny(random) };
         let limits =
             |random: &mut Rng| if seed % 2 == 0 { Limits::default() } else { brisk(random) };
         let mut trial = Trial::new(seed, Ids::Numbers, limits);
