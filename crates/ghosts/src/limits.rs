@@ -43,7 +43,7 @@ impl Default for Limits {
             full: 1 << 22,
             top_full: 1 << 19,
             giant: 256,
-            sweep: 20,
+            sweep: 10,
             moved: 256,
             born: 1 << 14,
             piece: 1 << 16,

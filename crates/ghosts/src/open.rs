@@ -14,7 +14,8 @@ use crate::message::{Arrival, Message};
 use crate::phase::{Context, Phase};
 use crate::shard::Witness;
 
-/// A tree of `size` vertices that a sweep passes moves with a chance of `EFFORT / size`.
+/// A tree of `size` vertices that a sweep passes moves with a chance of `EFFORT / size`, if it shares just one account.
+/// Any other would take edges along, and the top would have to hear of them again.
 const EFFORT: u64 = 6;
 
 /// So many trees are swept together.
@@ -40,7 +41,7 @@ impl Open {
         let trees = self.unswept.by_ref().take(cx.limits.step.min(TREES));
         for tree in trees.map(|it| forest.tree(Tier::Lower, it)) {
             let is_lucky = || mix(tree.sum ^ cx.epoch.0) % u64::from(tree.size) < EFFORT;
-            if tree.shared > 0 && tree.size <= cx.limits.moved && is_lucky() {
+            if tree.shared == 1 && tree.size <= cx.limits.moved && is_lucky() {
                 members.push((0, tree.root));
             }
         }
