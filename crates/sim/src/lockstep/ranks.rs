@@ -10,7 +10,7 @@ use tidewater_dataflow::{
     Dataflow, Engine, Epoch, Generation, Horizons, Pacing, Polled, Rank, Scratch, Setup,
     encode_batch,
 };
-use tidewater_ghosts::{Change, LINKS, Limits, dataflow_within};
+use tidewater_rings::{Change, LINKS, Limits, dataflow_within};
 
 /// As many as a replica has on 128 machines.
 pub const RANKS: u32 = 52;

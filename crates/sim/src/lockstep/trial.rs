@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use clap::Parser;
-use tidewater_ghosts::Change;
+use tidewater_rings::Change;
 use tidewater_workload::{Part, Recipe, Shape, Workload, oracle};
 
 use super::counts::Counts;
