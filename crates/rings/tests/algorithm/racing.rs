@@ -7,8 +7,8 @@ use std::{slice, thread};
 use fastrand::Rng;
 use futures_util::{FutureExt, TryStreamExt};
 use tidewater_dataflow::{AsOf, Epoch, Forgotten, Record, Router, WorkerId, encode_batch};
-use tidewater_ghosts::{self as rings, EndFilter, LINKS, Limits, Ring};
 use tidewater_pool::Standalone;
+use tidewater_rings::{self as rings, EndFilter, LINKS, Limits, Ring};
 use tidewater_workload::oracle::Graph;
 
 use crate::parts::{by_account, churn, rows};

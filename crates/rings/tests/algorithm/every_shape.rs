@@ -1,7 +1,7 @@
 //! Every shape that the generator has, made small.
 
 use rayon::prelude::*;
-use tidewater_ghosts::Limits;
+use tidewater_rings::Limits;
 use tidewater_workload::{Part, Recipe, Shape, Workload};
 
 use crate::trial::{Ending, Trial};

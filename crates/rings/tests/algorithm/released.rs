@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use futures_util::{FutureExt, TryStreamExt};
 use tidewater_dataflow::{Epoch, SegmentSet, TestCluster, TestSnapshot, WorkerId};
-use tidewater_ghosts::{self as rings, Change, LINKS, Limits};
+use tidewater_rings::{self as rings, Change, LINKS, Limits};
 use tidewater_workload::oracle::{Graph, Rings};
 
 /// Each epoch's changes, the last one's digest, the number of workers, the secret and the chunks.

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 
 use fastrand::Rng;
 use tidewater_dataflow::{Epoch, Scope, TestCluster, WorkerId};
-use tidewater_ghosts::{self as rings, LINKS, Limits, Present, Reading, Ring, Settled, Stage};
+use tidewater_rings::{self as rings, LINKS, Limits, Present, Reading, Ring, Settled, Stage};
 use tidewater_workload::Change;
 use tidewater_workload::oracle::{Graph, Rings};
 

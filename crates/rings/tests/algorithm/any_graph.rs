@@ -3,7 +3,7 @@
 //! `RINGS_SEEDS=100000 cargo test --test algorithm` searches for longer.
 
 use fastrand::Rng;
-use tidewater_ghosts::Limits;
+use tidewater_rings::Limits;
 use tidewater_workload::Change;
 
 use crate::trial::{Ending, Trial};

@@ -11,8 +11,8 @@ use std::{env, slice};
 
 use futures_util::{FutureExt, TryStreamExt};
 use tidewater_dataflow::{AsOf, Epoch, Forgotten, Record, Router, WorkerId, encode_batch};
-use tidewater_ghosts::{self as rings, Change, EndFilter, LINKS, Ring};
 use tidewater_pool::Standalone;
+use tidewater_rings::{self as rings, Change, EndFilter, LINKS, Ring};
 use tidewater_workload::{Part, Recipe, Workload};
 
 /// So many accounts are looked up.
