@@ -45,7 +45,7 @@ impl Default for Limits {
             giant: 256,
             sweep: 10,
             moved: 256,
-            born: 1 << 14,
+            born: 1 << 11,
             piece: 1 << 16,
             staged: 1 << 16,
             in_flight: 1 << 18,
