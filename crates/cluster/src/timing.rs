@@ -238,6 +238,8 @@ pub(crate) const SWAP_ALONE_AFTER: Duration = seconds(300);
 pub(crate) const SAVE_DEADLINE: Duration = seconds(20);
 /// Increments that take this long may let their chain grow to twice its state, however slow a restore.
 pub(crate) const SLOW_INCREMENT: Duration = millis(4500);
+/// The least time that a saver has to catch up with another replica. It outlasts the notice of a failure.
+pub(crate) const WAIT_FOR_SAVER: Duration = seconds(4);
 /// A cut behind a shorter backlog is reached about as soon as one within it.
 pub(crate) const LONG_BACKLOG: Duration = seconds(2);
 /// For how long the speed that one save has measured is trusted by the next.

@@ -35,6 +35,7 @@ use crate::events::{Answer, Event, Events, Inspection};
 use crate::gateway::{Health, View};
 use crate::metrics::{Metrics, Readings};
 use crate::os::{MemoryGauge, SnapshotWatch, Used, overflowed_generation, thread_cpu_micros};
+use crate::refusal_log::RefusalLog;
 use crate::saturation::Saturation;
 use crate::threads::ThreadPool;
 use crate::timings::{COUNT_PACKETS_EVERY, MEASURE_MACHINE_EVERY, MEASURE_MEMORY_EVERY};
@@ -74,6 +75,7 @@ pub(crate) struct Control {
     pub(crate) waiting: HashMap<Ticket, oneshot::Sender<Answer>>,
     pub(crate) held: HeldConnections,
     pub(crate) build_log: BuildLog,
+    pub(crate) refusal_log: RefusalLog,
     /// When the node last knew that it had all the news.
     pub(crate) current_at: Duration,
     pub(crate) logged_generation: Option<Generation>,
@@ -396,7 +398,7 @@ impl Control {
 
     /// Shows a step's health and its announcements together. A handler that saw the node ready, but
     /// not yet the announcements that made it so, would take an old epoch for the latest.
-    fn publish(&self, effects: &[Effect]) {
+    fn publish(&mut self, effects: &[Effect]) {
         let ledger = self.node.ledger();
         let builds = ledger.state().builds();
         let health = Health {
@@ -468,13 +470,7 @@ impl Control {
             Some(Unready::NotServing(_)) => {}
             None => info!("ready"),
         }
-        // While the job is merely behind, this changes several times a second.
-        let lasting = |health: Health| health.refusal.filter(|_| !health.verdict.is_wait());
-        match (lasting(before), lasting(health)) {
-            (None, Some(why)) => info!(%why, "refusing input"),
-            (Some(_), None) => info!("taking input again"),
-            _ => {}
-        }
+        self.refusal_log.follow(health.refusal, self.now());
     }
 
     /// Whoever asked may have hung up.

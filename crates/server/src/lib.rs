@@ -34,6 +34,7 @@ mod metrics;
 mod os;
 mod problem;
 mod queue_room;
+mod refusal_log;
 pub mod rows;
 pub mod s3;
 mod salvage;

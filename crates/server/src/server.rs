@@ -251,6 +251,7 @@ impl Parts {
             metrics: metrics.clone(),
             waiting: HashMap::new(),
             held: Default::default(),
+            refusal_log: Default::default(),
             current_at: Default::default(),
             build_log: Default::default(),
             logged_generation: None,

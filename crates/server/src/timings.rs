@@ -17,6 +17,8 @@ pub(crate) const STORE_TARGET: Duration = Duration::from_secs(1);
 pub(crate) const ADMISSION_TIMEOUT: Duration = RETRY_AFTER;
 /// The `Retry-After` of a `429` or a `503`, which cannot be less.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
+/// Refusals of input that are closer together than this share their lines in the log.
+pub(crate) const REFUSALS_APART: Duration = Duration::from_secs(1);
 /// How long a request may queue for its turn before it is told to come back.
 pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a batch waits for the timer to close an epoch that it must follow, before it closes that itself.

@@ -9,6 +9,4 @@ mod input;
 mod predictor;
 
 pub(crate) use self::announcer::Announcer;
-#[cfg(test)]
-pub(crate) use self::idle::IdleWindow;
 pub(crate) use self::predictor::{Forecast, Recent};

@@ -11,7 +11,7 @@ use tidewater_ledger::Ticket;
 
 use crate::timing::SPEED_REMEMBERED;
 
-/// The smallest chunk, since each is a fragment for every node. Two may always be on their way.
+/// The smallest chunk, since each is a fragment for every node.
 pub(super) const LEAST_BYTES: usize = 64 << 10;
 /// What a budget starts from while input waits for the room. On slow disks each doubling takes a commit
 /// of many seconds, and there are no batches whose way it could be in.
@@ -77,10 +77,10 @@ impl Budget {
         if self.has_head_start { earned.max(HEAD_START_BYTES) } else { earned }
     }
 
-    /// Whether so many more bytes may be started now.
-    pub fn has_room(&self, bytes: usize, within: Duration) -> bool {
+    /// Whether so many more bytes may be started now. The `least` may always be under way.
+    pub fn has_room(&self, bytes: usize, within: Duration, least: usize) -> bool {
         let in_flight: usize = self.in_flight.values().map(|&(bytes, _)| bytes).sum();
-        in_flight == 0 || in_flight + bytes <= self.allowance(within).max(2 * LEAST_BYTES)
+        in_flight == 0 || in_flight + bytes <= self.allowance(within).max(least)
     }
 }
 
@@ -102,7 +102,7 @@ mod tests {
                 budget.finish(ticket, Some(bytes), now);
             }
             let bytes = (budget.allowance(within) / 3).max(LEAST_BYTES);
-            if budget.has_room(bytes, within) {
+            if budget.has_room(bytes, within, 2 * LEAST_BYTES) {
                 let ticket = tickets.next().unwrap();
                 budget.start(ticket, bytes, now);
                 idle_at =

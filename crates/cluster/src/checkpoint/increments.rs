@@ -10,8 +10,9 @@ use tidewater_progress::{SegmentSet, WorkerId};
 
 use super::budget::LEAST_BYTES;
 use super::cost::{saved_bytes, state_bytes};
+use super::haste::HURRIED_FROM;
 use crate::context::Context;
-use crate::timing::{LONGEST_RESTORE, SAVE_DEADLINE, SLOW_INCREMENT};
+use crate::timing::{LONGEST_RESTORE, SLOW_INCREMENT};
 
 /// A restore reads a chunk of each increment for each worker, and this keeps them to 64.
 const FEWEST_SEGMENTS: u64 = 2;
@@ -38,7 +39,8 @@ const COST_ONE_IN: u32 = 4;
 pub(crate) struct Pressure {
     /// How fast the median member has moved chunks.
     pub bytes_per_second: Option<u64>,
-    pub is_short_of_time: bool,
+    /// The unsaved work, as a share of its limit.
+    pub share_of_limit: f64,
 }
 
 #[derive(Default)]
@@ -47,9 +49,8 @@ pub(super) struct Increments {
     growth: Growth,
     /// The checkpoint that is being saved, when its epoch closed, and whether it is an increment.
     saving: Option<(Cut, Duration, bool)>,
-    /// How long the last increment took from then to its seal, and the last save of either kind.
+    /// How long the last increment took from then to its seal.
     took: Duration,
-    save_took: Duration,
     /// The epochs that the latest one covers, and their input.
     epochs: u64,
     input_bytes: u64,
@@ -89,8 +90,7 @@ impl Increments {
         let is_increment = cx.state().pending_checkpoint().is_some_and(|it| it.is_increment());
         let cut = cx.state().checkpoints().closed_cut();
         if let Some((_, since, was_increment)) = self.saving.take_if(|it| Some(it.0) != cut) {
-            self.save_took = cx.now - since;
-            self.took = if was_increment { self.save_took } else { self.took };
+            self.took = if was_increment { cx.now - since } else { self.took };
         }
         if let Some(cut) = cut.filter(|_| self.saving.is_none()) {
             if is_increment {
@@ -100,11 +100,6 @@ impl Increments {
             }
             self.saving = Some((cut, cx.now, is_increment));
         }
-    }
-
-    /// How far behind the last save may itself have put the replica that made it.
-    pub fn excusable_lag(&self) -> Duration {
-        (2 * self.save_took).min(SAVE_DEADLINE)
     }
 
     /// What the unsaved epochs must have cost before an increment is worth saving.
@@ -131,7 +126,8 @@ impl Increments {
         let time = LONGEST_RESTORE * members.min(cx.fewest_nodes());
         let restorable = self.pressure.bytes_per_second.unwrap_or(0) as f64 * time.as_secs_f64();
         // A replay grows while its increment is being saved, and costs more than a longer restore would.
-        let for_haste = match self.pressure.is_short_of_time {
+        // A save leaves unsaved about as much again as it covers.
+        let for_haste = match 2.0 * self.pressure.share_of_limit > HURRIED_FROM {
             true => EXCESS_IN_HASTE,
             false => self.took.div_duration_f64(SLOW_INCREMENT).min(EXCESS_IN_HASTE),
         };

@@ -7,7 +7,9 @@
 mod attempts;
 mod budget;
 pub(crate) mod cost;
+mod haste;
 mod increments;
+mod laggard;
 mod load_order;
 mod lookahead;
 mod recovery_cost;
@@ -24,6 +26,7 @@ mod unsaved;
 mod untimed;
 
 pub(crate) use self::budget::Budget;
+pub(crate) use self::haste::queue_at;
 pub(crate) use self::increments::Pressure;
 pub(crate) use self::lookahead::generation_to_limit;
 pub(crate) use self::recovery_cost::Pace;

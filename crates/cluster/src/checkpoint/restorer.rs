@@ -30,8 +30,9 @@ const MAX_BLOBS_IF_COVERED: usize = 4;
 pub(crate) enum Haste {
     /// An older replica is restoring, and comes first.
     Second,
-    /// Another generation is serving the clients.
-    Background,
+    /// Another generation is serving the clients. If a checkpoint waits for this one, it may keep such a
+    /// queue outside the idle window.
+    Background(Option<Duration>),
     Awaited,
 }
 
@@ -91,8 +92,14 @@ impl Restorer {
         !self.undecided.contains_key(&worker) && !self.order.awaits(worker)
     }
 
-    /// The haste of a member of `generation`.
-    pub fn haste(&self, cx: &Context, generation: Generation, announcer: &Announcer) -> Haste {
+    /// The haste of a member of `generation`, while a checkpoint may keep such a `queue`.
+    pub fn haste(
+        &self,
+        cx: &Context,
+        generation: Generation,
+        announcer: &Announcer,
+        queue: Option<Duration>,
+    ) -> Haste {
         // An older replica is no substitute for the one that is to save a closed epoch.
         let is_to_save =
             cx.state().checkpoints().closed_cut().is_some_and(|it| it.generation == generation);
@@ -102,7 +109,7 @@ impl Restorer {
         let is_second = !is_to_save
             && cx.generations().any(|it| it.generation < generation && !has_stopped(it.generation));
         match announcer.is_covered(cx, generation) {
-            true => Haste::Background,
+            true => Haste::Background(queue.filter(|_| is_to_save)),
             false if is_second && cx.now < self.began_at + HEAD_START => Haste::Second,
             false => Haste::Awaited,
         }
@@ -118,20 +125,22 @@ impl Restorer {
     ) {
         let (time, max_blobs) = match haste {
             Haste::Second => return,
-            Haste::Background => {
-                (announcer.idle.time_left(cx.now, &cx.timings, false), MAX_BLOBS_IF_COVERED)
-            }
+            Haste::Background(queue) => (
+                announcer.idle.time_left(cx.now, &cx.timings, false).max(queue),
+                MAX_BLOBS_IF_COVERED,
+            ),
             Haste::Awaited => (Some(LONGEST_QUEUE), MAX_BLOBS),
         };
         let Some(time) = time.map(|time| time + cx.ledger.backoff()) else { return };
         let size = |cx: &Context, blob| cx.state().blob_bytes(blob).unwrap_or(0) as usize;
         // A blob that is not full counts as part of one, but for at least a quarter.
         let full = cx.config.checkpoints.chunk_bytes;
+        let least = cx.config.checkpoints.least_window_bytes;
         while self.held.values().map(|it| it.0).sum::<usize>() < max_blobs * full
             && let Some((blob, wanted)) = self.order.next_read(|blob| {
                 // A budget knows no speed at first, and one read at a time would leave the link idle.
                 (self.reading.len() < 2 && self.budget.bytes_per_second().is_none())
-                    || self.budget.has_room(size(cx, blob), time)
+                    || self.budget.has_room(size(cx, blob), time, least)
             })
         {
             let (waiter, bytes) = (Waiter::Runtime(handle.generation), size(cx, blob));

@@ -1,8 +1,8 @@
 //! Writes a member's share of one checkpoint, while the job runs on.
 //!
 //! Saving competes with the job for locks, cores and the network. How much it may get in the way
-//! depends on its [`Priority`], and the [`Budget`] turns that into bytes. A checkpoint that is making
-//! progress is never given up, however slow it is.
+//! depends on its [haste](super::haste), and the [`Budget`] turns that into bytes. A checkpoint that is
+//! making progress is never given up, however slow it is.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -21,7 +21,7 @@ use crate::placement::Plan;
 use crate::protocol::summary;
 use crate::timing::{
     BULK_LOAD_SAVE_TIMEOUT, LONG_REPLAY, LONGEST_QUEUE, MADE_UP_AT_MOST, PAUSE, REPEAT_EVERY,
-    RETRY_CHUNK, SAVE_DEADLINE, SAVE_SLACK, SHORTEST_QUEUE,
+    RETRY_CHUNK, SAVE_DEADLINE, SAVE_SLACK,
 };
 
 /// The budget is spent in this many chunks, so that one is packed while the others are sent.
@@ -50,52 +50,19 @@ const TIMEOUTS_UNTIL_STUCK_IN_HASTE: u32 = 2;
 /// is unsaved that input would wait.
 const CHUNK_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Priority {
-    /// It will meet its deadline, and so keeps out of every epoch's way.
-    Background,
-    /// It will not. A checkpoint ends with its slowest member, and the next recovery grows until
-    /// then. So it yields only to a close, and only if no other replica is serving the clients.
-    Overdue,
-    /// Somebody is waiting for it, or a failure would cost far more than slow epochs do.
-    Urgent,
-}
-
-/// What a save might get in the way of, in the replica that it belongs to.
-#[derive(Clone, Copy)]
-struct Replica {
-    is_catching_up: bool,
-    /// Whether another replica is serving the clients, so that this one may fall behind for a while.
-    is_covered: bool,
-    has_early_inputs: bool,
-}
-
-impl Priority {
-    /// How long chunks that start now may take, unless none should start. `idle` gives what is left of
-    /// the idle window, and is told whether to avoid the early part of the input.
-    fn time_allowed(
-        self,
-        replica: Replica,
-        idle: impl Fn(bool) -> Option<Duration>,
-    ) -> Option<Duration> {
-        match self {
-            Priority::Urgent => Some(LONGEST_QUEUE),
-            _ if replica.is_catching_up => None,
-            Priority::Overdue => idle(false).or(replica.is_covered.then_some(SHORTEST_QUEUE)),
-            Priority::Background => idle(replica.has_early_inputs),
-        }
-    }
-}
-
 pub(crate) struct Saver {
     pub cut: Cut,
-    is_increment: bool,
     plan: SavePlan,
     budget: Budget,
     /// When the cut's epoch closed, and later when it was complete.
     began_at: Duration,
     taken_bytes: u64,
+    /// How large the last full chunk came out, for each byte that was asked for.
+    packed_share: f64,
+    asked_bytes: usize,
     urgent_until: Duration,
+    /// The queue that it may keep outside the idle window, as of the last step.
+    queue: Option<Duration>,
     /// Whether too much work is unsaved just now, and whether input waits for the room that this will
     /// free. Whoever holds this saver keeps them up to date.
     pub is_hurried: bool,
@@ -147,11 +114,13 @@ impl Saver {
         let is_urgent = is_last || Some(cut.epoch.next()) < live_from;
         Saver {
             cut,
-            is_increment: increment.is_some(),
             plan,
             budget,
             began_at: cx.now,
             taken_bytes: 0,
+            packed_share: 1.0,
+            asked_bytes: 0,
+            queue: None,
             urgent_until: if is_urgent { Duration::MAX } else { Duration::ZERO },
             is_hurried: false,
             frees_room: false,
@@ -199,25 +168,17 @@ impl Saver {
         }
     }
 
-    fn priority(&self, now: Duration) -> Priority {
-        let done = (self.taken_bytes as f64 / self.plan.bytes.max(1) as f64).min(1.0);
-        if now < self.urgent_until || self.is_hurried || self.frees_room {
-            Priority::Urgent
-        } else if now > self.began_at + self.plan.deadline.mul_f64(done) + SAVE_SLACK {
-            Priority::Overdue
-        } else {
-            Priority::Background
-        }
+    /// Whether somebody is waiting for it, or a failure would cost far more than slow epochs do.
+    fn is_urgent(&self, now: Duration) -> bool {
+        now < self.urgent_until || self.is_hurried || self.frees_room
     }
 
     /// The pace comes from a guess at its size. If that proves too small, the pace must not be what
-    /// keeps it overdue.
+    /// keeps it beyond its deadline.
     fn is_paced(&self, now: Duration) -> bool {
-        match self.priority(now) {
-            Priority::Background => true,
-            Priority::Overdue => self.taken_bytes <= self.plan.bytes,
-            Priority::Urgent => false,
-        }
+        let is_misjudged = self.taken_bytes > self.plan.bytes
+            && now > self.began_at + self.plan.deadline + SAVE_SLACK;
+        self.queue.is_none() && !is_misjudged
     }
 
     /// Whether its chunks have got nowhere for so long that another node should have its workers.
@@ -243,13 +204,14 @@ impl Saver {
         self.storing.is_empty() && self.failed.is_empty()
     }
 
-    /// Takes the next chunk if it is time. A backlog comes first if the generation `is_catching_up`.
+    /// Takes the next chunk if it is time. Outside the idle window it may keep a `queue` of this length.
+    /// But a backlog comes first if the generation `is_catching_up`, unless another serves the clients.
     pub fn advance(
         &mut self,
         cx: &mut Context,
         handle: &EngineHandle,
         announcer: &Announcer,
-        is_catching_up: bool,
+        (queue, is_catching_up): (Option<Duration>, bool),
     ) {
         if self.is_idle() || cx.ledger.availability() != Availability::Ready {
             self.progressed_at = cx.now;
@@ -268,15 +230,15 @@ impl Saver {
         cx.has_failed_to_save |= gets_no_chunk || self.is_stuck(cx);
         self.is_giving_up |=
             gets_no_chunk || self.timeout.is_some_and(|it| cx.now > self.progressed_at + it);
-        let idle =
-            |avoids_early_part| announcer.idle.time_left(cx.now, &cx.timings, avoids_early_part);
-        let replica = Replica {
-            is_catching_up,
-            // Increments never end, so one member with a thin link would keep its replica behind for good.
-            is_covered: !self.is_increment && announcer.is_covered(cx, self.cut.generation),
-            has_early_inputs: handle.engine.has_early_inputs(),
+        self.queue = match self.is_urgent(cx.now) {
+            true => Some(LONGEST_QUEUE),
+            false => {
+                queue.filter(|_| !is_catching_up || announcer.is_covered(cx, self.cut.generation))
+            }
         };
-        let time = self.priority(cx.now).time_allowed(replica, idle);
+        let avoids_early_part = self.queue.is_none() && handle.engine.has_early_inputs();
+        let idle = announcer.idle.time_left(cx.now, &cx.timings, avoids_early_part);
+        let time = self.queue.max(idle.filter(|_| !is_catching_up));
         let Some(time) = time.filter(|_| cx.now >= self.not_before) else { return };
         let (cut, time, full_bytes) =
             (self.cut, time + cx.ledger.backoff(), cx.config.checkpoints.chunk_bytes);
@@ -292,9 +254,10 @@ impl Saver {
         let least = LEAST_BYTES.max(LEAST_FRAGMENT_BYTES * cost::fragments_per_chunk(cx));
         let max_bytes =
             (self.budget.allowance(time) / CHUNKS_PER_BUDGET).max(least).min(full_bytes);
+        let packed_bytes = (max_bytes as f64 * self.packed_share) as usize;
         if let Some(&(worker, _)) = self.unsaved.front()
             && !self.is_taking
-            && self.budget.has_room(max_bytes, time)
+            && self.budget.has_room(packed_bytes, time, cx.config.checkpoints.least_window_bytes)
             && self.storing.len() < MAX_STORING
             && cx.ledger.pending_chunk_bytes() < MAX_SENDING * full_bytes
         {
@@ -304,6 +267,7 @@ impl Saver {
             };
             let shared = SHARED_BLOB_BYTES.max(fragment_bytes * cost::fragments_per_chunk(cx));
             (self.is_taking, self.blob_bytes) = (true, max_bytes.min(shared));
+            self.asked_bytes = max_bytes;
             let format = cx.state().format();
             cx.run(Work::Save { handle: handle.clone(), cut, worker, max_bytes, format });
         }
@@ -318,6 +282,7 @@ impl Saver {
             Saved::Chunk { bytes, last, segments, change_bytes } => {
                 let (_, index) = self.unsaved.pop_front().expect("the chunk was asked for");
                 if !last {
+                    self.packed_share = (bytes.len() as f64 / self.asked_bytes as f64).min(1.0);
                     // Taking turns keeps any one worker's lock from being taken twice running.
                     self.unsaved.push_back((worker, index + 1));
                 }
@@ -375,7 +340,7 @@ impl Saver {
     /// The root's last duty, without which the checkpoint cannot be sealed. The ledger's record must
     /// have confirmed the cut's epoch.
     pub fn summarize(&mut self, cx: &mut Context) {
-        if is_seal_put_off(cx, self.cut) && self.priority(cx.now) != Priority::Urgent {
+        if is_seal_put_off(cx, self.cut) && !self.is_urgent(cx.now) {
             return;
         }
         if self.summary.is_none() && self.unsaved.is_empty() && cx.now >= self.not_before {
@@ -394,31 +359,4 @@ impl Saver {
 
 fn bytes_of(chunks: &[NewChunk]) -> usize {
     chunks.iter().map(|chunk| chunk.bytes.len()).sum()
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::announce::IdleWindow;
-    use crate::timing::{FAILURE_TIMEOUT, HEARTBEAT_INTERVAL, LATENCY_TARGET, Timings};
-
-    /// Whether a chunk may start in the idle window, in the early part, and just before the close.
-    fn may_start(priority: Priority, is_covered: bool) -> [bool; 3] {
-        let timings = Timings::new(LATENCY_TARGET, FAILURE_TIMEOUT, HEARTBEAT_INTERVAL);
-        let window = IdleWindow::after(&[1000, 2000, 3000]);
-        let replica = Replica { is_catching_up: false, is_covered, has_early_inputs: true };
-        [3400, 3800, 3950].map(Duration::from_millis).map(|now| {
-            let idle = |avoids_early_part| window.time_left(now, &timings, avoids_early_part);
-            priority.time_allowed(replica, idle).is_some()
-        })
-    }
-
-    #[test]
-    fn an_overdue_checkpoint_delays_a_close_only_if_another_replica_is_serving() {
-        assert_eq!(may_start(Priority::Background, false), [true, false, false]);
-        assert_eq!(may_start(Priority::Background, true), [true, false, false]);
-        assert_eq!(may_start(Priority::Overdue, false), [true, true, false]);
-        assert_eq!(may_start(Priority::Overdue, true), [true, true, true]);
-        assert_eq!(may_start(Priority::Urgent, false), [true, true, true]);
-    }
 }

@@ -18,6 +18,7 @@ use super::attempts::Attempts;
 use super::budget::LEAST_BYTES;
 use super::cost::{input_worth_trimming, saved_bytes};
 use super::increments::{Increments, Pressure, segments_within};
+use super::laggard::Laggard;
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::Plan;
@@ -53,6 +54,7 @@ pub(crate) struct Demand {
 pub(crate) struct Scheduler {
     attempts: Attempts,
     increments: Increments,
+    laggard: Laggard,
     /// The checkpoint that input is waiting for, while that waits for a close, and since when.
     blocking: Option<(Cut, Duration)>,
     /// The generations that have waited long for one read.
@@ -73,6 +75,7 @@ impl Scheduler {
     ) {
         self.attempts.follow(cx, space);
         self.increments.follow(cx, pressure);
+        self.laggard.follow(cx, announcer, pressure.share_of_limit);
         self.unable_to_read = unable_to_read;
         let is_tight = space.slack_of_increment(cx, announcer).is_some()
             && (!space.may_fit_a_checkpoint(cx) || self.none_fits());
@@ -183,6 +186,11 @@ impl Scheduler {
         (is_in_doubt && !is_needed && cx.generations().any(could_save)).then_some(cut)
     }
 
+    /// The checkpoint to give up, because its saver is too far behind another replica.
+    pub fn cut_of_a_laggard(&self, cx: &Context, announcer: &Announcer) -> Option<Cut> {
+        self.laggard.cut_to_give_up(cx, announcer)
+    }
+
     /// The checkpoint to plan now, if one is due.
     pub fn next(
         &self,
@@ -212,20 +220,7 @@ impl Scheduler {
         let within = |it| if space.can_rewrite_the_state(cx) { segments_within(cx, it) } else { 0 };
         let increment = owner.zip(segments.or(tight.map(within)));
         let slack = slack.or(tight.map(|it| it / INPUT_OF_TIGHT_ROOM_ONE_IN));
-        // Another replica would have to begin a new chain, so an owner that is behind is given time.
-        let is_behind = |owner: &GenerationRecord| {
-            !announcer.keeps_up(cx, owner) && announcer.is_covered(cx, owner.generation)
-        };
-        // If saving is what has put it behind, a full save would do far worse to the replica that serves.
-        let is_excused = |owner: &GenerationRecord| {
-            let closed_at = announcer.closed_at(announcer.unfinished_in(owner));
-            state.checkpoint().is_some_and(|it| it.cut().generation == owner.generation)
-                && closed_at.is_some_and(|at| cx.now < at + self.increments.excusable_lag())
-        };
-        // Small machines have no time to spare for catching up, so to wait would only lengthen the replay.
-        let may_catch_up = |it| is_behind(it) && !(cx.ledger.grid().is_sparse() && is_excused(it));
-        let is_patient =
-            increment.is_some_and(|(owner, _)| may_catch_up(owner) || demand.needs_unsaved_epochs);
+        let is_patient = increment.is_some() && demand.needs_unsaved_epochs;
         let is_wanted = demand.is_wanted || (demand.has_kept_workers_busy && !is_patient);
         let work_worth_saving = match increment {
             Some(_) if is_patient => patient_budget(cx),
@@ -237,17 +232,15 @@ impl Scheduler {
         if !holds_back_input && !slack.is_some_and(is_due) {
             return None;
         }
-        match increment.filter(|(it, _)| tight.is_some() || !is_behind(it) || is_excused(it)) {
+        let is_passed_over = |it| tight.is_none() && self.laggard.is_passed_over(cx, announcer, it);
+        match increment.filter(|&(owner, _)| !is_passed_over(owner)) {
             Some((owner, segments)) => {
                 Some(Save::Increment { generation: owner.generation, segments })
             }
             None if self.only_increments_fit() => None,
             // The disks have room for two full saves, and a slower replica may be holding one of them.
             None if view.first_untrimmed() < view.first_unsaved() => None,
-            None => {
-                let keeps_up = |it: &GenerationRecord| announcer.keeps_up(cx, it) || is_excused(it);
-                choose_saver(cx, announcer, keeps_up, &self.unable_to_read).map(Save::Full)
-            }
+            None => choose_saver(cx, announcer, &self.unable_to_read).map(Save::Full),
         }
     }
 }
@@ -281,11 +274,10 @@ fn patient_budget(cx: &Context) -> Duration {
 fn choose_saver(
     cx: &Context,
     announcer: &Announcer,
-    keeps_up: impl Fn(&GenerationRecord) -> bool,
     unable_to_read: &[Generation],
 ) -> Option<Generation> {
     let is_readable = cx.state().unreadable_blobs() == 0;
-    let keeping_up = cx.generations().filter(|it| is_readable && keeps_up(it));
+    let keeping_up = cx.generations().filter(|it| is_readable && announcer.keeps_up(cx, it));
     let can_go_on = |generation| is_readable || !unable_to_read.contains(&generation);
     let furthest = || {
         cx.generations().max_by_key(|it| (announcer.unfinished_in(it), can_go_on(it.generation)))

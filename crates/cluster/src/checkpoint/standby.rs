@@ -65,7 +65,7 @@ impl Standby {
         if round.handle.engine.failure().is_some() {
             self.failed_at = Some(round.cut);
         } else if !is_useless && !round.restorer.is_done() {
-            let haste = if is_awaited { Haste::Awaited } else { Haste::Background };
+            let haste = if is_awaited { Haste::Awaited } else { Haste::Background(None) };
             return round.restorer.advance(cx, &round.handle, announcer, haste);
         }
         let Round { handle, cut, blobs, mut workers, restorer, .. } =

@@ -18,18 +18,17 @@ use tidewater_ledger::{Availability, Cut, GenerationRecord};
 use tidewater_progress::{Epoch, Generation};
 
 use super::cost::is_haste_futile;
+use super::haste::HURRIED_FROM;
 use super::recovery_cost::{Pace, RecoveryCost, Took, is_leader};
 use super::speed::{Speed, weight_with_input};
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::{Plan, first_epoch};
 use crate::timing::{
-    CLOSE_WHILE_SAVING, LONGEST_UNSAVED, PAUSE, SAVE_DEADLINE, STRANDED_AFTER,
-    STRANDED_NEAR_THE_LIMIT_AFTER, USUAL_PERIOD, WAIT_FOR_REPLAY_AND_SAVE, WAIT_FOR_SAVE,
+    CLOSE_WHILE_SAVING, LONGEST_UNSAVED, PAUSE, STRANDED_AFTER, STRANDED_NEAR_THE_LIMIT_AFTER,
+    USUAL_PERIOD, WAIT_FOR_REPLAY_AND_SAVE, WAIT_FOR_SAVE,
 };
 
-/// The share of the limit from which the checkpoint is hurried.
-const NEAR_THE_LIMIT: f64 = 0.75;
 /// One failed checkpoint is not yet worth the replay that an earlier cut takes.
 const MOST_LET_IN: usize = 2;
 
@@ -51,8 +50,6 @@ pub(crate) struct UnsavedWork {
     wait: Wait,
     /// The last time that a closed epoch was being computed or saved.
     busy_at: Duration,
-    /// A cut that only other replicas have passed, the epoch that its saver is at, and since when both hold.
-    unreached: Option<(Cut, Epoch, Duration)>,
 }
 
 /// The first epoch that no running generation has computed.
@@ -135,7 +132,6 @@ impl UnsavedWork {
         self.follow_front(cx, announcer);
         self.cost.follow(cx, self.front.as_ref().map_or(first, |front| front.epoch));
         self.follow_save(cx);
-        self.unreached = self.find_unreached(cx, announcer);
         let is_computed = self.front.as_ref().is_some_and(|front| front.epoch >= open);
         if !is_computed || cx.state().checkpoints().closed_cut().is_some() {
             self.busy_at = cx.now;
@@ -292,7 +288,7 @@ impl UnsavedWork {
         if let Some(cut) = cut.filter(|_| is_ready) {
             let saving =
                 wait.saving.get_or_insert(Saving { cut, computed_at: None, hurried_at: None });
-            let is_hurried = wait.is_hurried || self.share_of_limit > NEAR_THE_LIMIT;
+            let is_hurried = wait.is_hurried || self.share_of_limit > HURRIED_FROM;
             saving.computed_at = is_computed(&cut).then(|| saving.computed_at.unwrap_or(cx.now));
             saving.hurried_at = saving.hurried_at.or(is_hurried.then_some(cx.now));
             wait.is_in_vain |= saving.is_overdue(cx);
@@ -301,32 +297,14 @@ impl UnsavedWork {
         }
     }
 
-    fn find_unreached(
-        &self,
-        cx: &Context,
-        announcer: &Announcer,
-    ) -> Option<(Cut, Epoch, Duration)> {
-        let cut = cx.state().checkpoints().closed_cut()?;
-        self.front.as_ref().filter(|it| it.epoch > cut.epoch)?;
-        let reached = announcer.unfinished_in(cx.generation(cut.generation)?);
-        let is_passed = cx.generations().any(|it| announcer.unfinished_in(it) > cut.epoch);
-        let unchanged = self.unreached.filter(|it| (it.0, it.1) == (cut, reached));
-        (is_passed && reached <= cut.epoch).then(|| unchanged.unwrap_or((cut, reached, cx.now)))
-    }
-
-    /// The cut to give up, since input would come to wait for it: its saver has long stood still behind another
-    /// replica. A bulk load and a change of job each need the cut that they have.
-    pub fn cut_of_a_stalled_saver(&self, cx: &Context) -> Option<Cut> {
-        let (cut, _, since) = self.unreached?;
-        let is_needed =
-            cx.state().unsaved_bulk_load().is_some() || cx.state().builds().fence.is_some();
-        let has_stalled = cx.now > since + SAVE_DEADLINE + cx.ledger.backoff();
-        (has_stalled && !is_needed).then_some(cut)
-    }
-
     /// How long the unsaved work would take that the cluster has not kept up with.
     fn work_behind(&self, cx: &Context) -> Duration {
         if self.front.as_ref().is_none_or(|it| it.arrival == Arrival::Unknown) {
+            return Duration::ZERO;
+        }
+        let has_replayed =
+            |it: &GenerationRecord| Plan::of(it).live_from > cx.state().first_epoch();
+        if !cx.generations().all(has_replayed) {
             return Duration::ZERO;
         }
         let computed: Duration =
@@ -356,9 +334,9 @@ impl UnsavedWork {
         self.speed.time_for(cx, epochs)
     }
 
-    /// Whether the next save must be quick. It leaves unsaved about as much again as it covers.
-    pub fn is_short_of_time(&self) -> bool {
-        self.share_of_limit > NEAR_THE_LIMIT / 2.0
+    /// The unsaved work as a share of its limit.
+    pub fn share_of_limit(&self) -> f64 {
+        self.share_of_limit
     }
 
     /// Whether there is so much work since the checkpoint that another is due.
@@ -367,7 +345,7 @@ impl UnsavedWork {
         let computed: Duration = self.slow.values().map(|it| it.time).sum();
         self.wait.is_hurried
             || self.is_at_limit()
-            || self.share_of_limit > NEAR_THE_LIMIT
+            || self.share_of_limit > HURRIED_FROM
             || computed + self.speed.time_for(cx, uncomputed..Epoch(u64::MAX)) > LONGEST_UNSAVED
     }
 
@@ -383,7 +361,7 @@ impl UnsavedWork {
             (self.slow.values().map(|it| it.time).sum::<Duration>(), self.open.1);
         let record = self.front.as_ref().and_then(|it| cx.generation(it.generation));
         let is_near_the_limit =
-            record.is_some_and(|it| work > self.cost.limit(cx, it).mul_f64(NEAR_THE_LIMIT));
+            record.is_some_and(|it| work > self.cost.limit(cx, it).mul_f64(HURRIED_FROM));
         let is_close_sooner =
             cx.config.ledger.epoch_every.is_some_and(|every| opened_at + every < cx.now + work);
         let patience = match is_near_the_limit && !is_close_sooner {
@@ -406,7 +384,7 @@ impl UnsavedWork {
 
     /// Whether the next checkpoint comes before all else.
     pub fn is_hurried(&self) -> bool {
-        self.share_of_limit > NEAR_THE_LIMIT || (self.wait.is_hurried && !self.wait.is_in_vain)
+        self.share_of_limit > HURRIED_FROM || (self.wait.is_hurried && !self.wait.is_in_vain)
     }
 
     /// Whether input waits for the next checkpoint. Only the leader can bring one about. So while none is

@@ -170,7 +170,7 @@ fn next_for_checkpoints(
 ) -> Option<Proposal> {
     let Situation { cx, announcer, unsaved, detector, space } = situation;
     let unreachable =
-        scheduler.unreachable_cut(cx, announcer).or(unsaved.cut_of_a_stalled_saver(cx));
+        scheduler.unreachable_cut(cx, announcer).or(scheduler.cut_of_a_laggard(cx, announcer));
     if let Some(cut) = unreachable.or(scheduler.oversized_cut(cx)) {
         return Some(Proposal::Withdraw(cut));
     }

@@ -29,7 +29,7 @@ impl Situation<'_> {
     pub fn pressure(self) -> Pressure {
         Pressure {
             bytes_per_second: self.detector.bytes_per_second(),
-            is_short_of_time: self.unsaved.is_short_of_time(),
+            share_of_limit: self.unsaved.share_of_limit(),
         }
     }
 

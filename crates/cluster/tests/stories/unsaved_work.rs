@@ -611,11 +611,13 @@ fn steady_input_is_never_refused_if_a_hurried_save_is_quick_enough() {
         config.checkpoints.changes_one_in = u64::MAX;
     });
     let mut producer = Producer::default();
-    for _ in 0..3 {
-        assert!(producer.run(&mut world, 60, |world| unsaved(world) > 33));
-        assert!(producer.run(&mut world, 60, |world| unsaved(world) < 33));
+    let saved = |world: &World| world.node(0).status().checkpoint.map(|it| it.epoch);
+    for _ in 0..8 {
+        let before = saved(&world);
+        producer.run(&mut world, 60, |world| saved(world) > before || unsaved(world) > 33);
+        assert!(saved(&world) > before, "{} chores are unsaved", unsaved(&world));
     }
-    assert!(!producer.run(&mut world, 60, |world| unsaved(world) > MOST_UNSAVED));
+    assert!(!producer.run(&mut world, 60, |world| unsaved(world) > 33));
     assert_eq!(producer.refused, 0);
 }
 

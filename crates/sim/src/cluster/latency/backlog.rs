@@ -15,17 +15,27 @@ use crate::cluster::simulation::Simulation;
 const HURRIED_EPOCH: Duration = millis(200);
 const GIVEN_UP_AFTER: Duration = seconds(150);
 
-/// The producers send nothing for `late` periods, and then all that is due, from the epoch `first` on, as fast
-/// as it is taken. Returns the time from then until only the latest epoch that is due is unannounced.
+/// The producers send nothing for `late` periods, and then [catch up](time_catching_up).
 pub fn time_a_backlog(
     sim: &mut Simulation,
     producers: &mut Producers,
     first: u64,
     late: u32,
 ) -> Result<Duration, Violation> {
-    (producers.await_saves, producers.awaits_all) = (true, true);
     let origin = sim.now();
     sim.run_for(PERIOD * late)?;
+    time_catching_up(sim, producers, first, origin)
+}
+
+/// The producers send all that is due, as fast as it is taken, from the epoch `first` that was to open at `origin`.
+/// Returns the time until only the latest epoch that is due is unannounced.
+pub fn time_catching_up(
+    sim: &mut Simulation,
+    producers: &mut Producers,
+    first: u64,
+    origin: Duration,
+) -> Result<Duration, Violation> {
+    (producers.await_saves, producers.awaits_all, producers.may_wait) = (true, true, true);
     let (began, mut epoch) = (sim.now(), first);
     loop {
         let due = (origin + PERIOD * (epoch + 1 - first) as u32).max(sim.now() + HURRIED_EPOCH);
@@ -44,8 +54,8 @@ pub fn time_a_backlog(
         let is_in_time = sim.now() < began + GIVEN_UP_AFTER;
         Promise::Overload.require(is_in_time, || format!("it stays {behind} epochs behind"))?;
         // As real producers do, they vote to close an epoch only once it is open.
-        while !sim.world.all(|world, node| world.node(node).ledger().state().open_epoch().0 > epoch)
-        {
+        let open = |sim: &Simulation, node| sim.world.node(node).ledger().state().open_epoch();
+        while producers.nodes.iter().any(|&node| open(sim, node).0 <= epoch) {
             Promise::Completion
                 .require(sim.now() < began + 2 * GIVEN_UP_AFTER, || "no epoch closes".into())?;
             sim.run_for(HURRIED_EPOCH / 10)?;

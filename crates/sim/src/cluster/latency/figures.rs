@@ -189,7 +189,7 @@ pub struct Figures {
     pub loss: Option<LossFigures>,
     /// How long a backlog took to clear, if the run had one.
     pub catching_up: Option<Duration>,
-    /// From the freezing of the largest minority to the next announcement, if the run had one.
+    /// From the freezing of a minority to the next announcement, if the run had one.
     pub stall: Option<Duration>,
 }
 
@@ -293,8 +293,6 @@ impl fmt::Display for Figures {
         self.catching_up
             .iter()
             .try_for_each(|it| writeln!(f, "The backlog took {it:.1?} to clear."))?;
-        self.stall
-            .iter()
-            .try_for_each(|it| writeln!(f, "Freezing the largest minority cost {it:.1?}."))
+        self.stall.iter().try_for_each(|it| writeln!(f, "Freezing a minority cost {it:.1?}."))
     }
 }

@@ -13,11 +13,13 @@ use crate::cluster::random::{Random, seconds};
 use crate::cluster::scenario::Prices;
 use crate::cluster::simulation::Simulation;
 
-/// How long `epoch` takes if the largest minority freezes once its producers know that it has closed.
+/// How long `epoch` takes if so many machines freeze once its producers know that it has closed. The leader is
+/// one of them. The producers then turn to those that are left.
 pub fn time_a_recovery(
     sim: &mut Simulation,
     producers: &mut Producers,
     epoch: Epoch,
+    frozen: u32,
 ) -> Result<Duration, Violation> {
     producers.send(sim, epoch, sim.now() + PERIOD)?;
     let knows = |sim: &Simulation, node| sim.world.node(node).ledger().state().open_epoch() > epoch;
@@ -28,7 +30,7 @@ pub fn time_a_recovery(
     let mut nodes = Vec::from_iter(sim.world.scenario.nodes());
     Random::new(sim.world.scenario.seed, "frozen").shuffle(&mut nodes);
     nodes.sort_by_key(|node| Some(*node) != leader);
-    let survivors = nodes.split_off((nodes.len() - 1) / 2);
+    let survivors = nodes.split_off(frozen as usize);
     nodes.iter().for_each(|it| sim.world.machines[it.index()].paused_until = began + seconds(3600));
     let announced = |sim: &Simulation| {
         sim.world.node(survivors[0]).announcements().get(epoch).map(|it| it.digest)
@@ -41,6 +43,7 @@ pub fn time_a_recovery(
     }
     sim.wait_until(began + seconds(120), "the recovery", |sim| announced(sim).is_some())?;
     check_digests(sim, producers, epoch.0..epoch.0 + 1)?;
+    producers.nodes = survivors.iter().copied().cycle().take(producers.nodes.len()).collect();
     let splits = &sim.stopwatch.as_ref().expect("this run is timed").epochs[&epoch];
     Ok(splits.announced_at[&survivors[0]] - began)
 }

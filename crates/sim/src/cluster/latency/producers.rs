@@ -162,7 +162,9 @@ impl Producers {
             *stay = (Duration::ZERO, SHORTEST_STAY);
         } else if world.now() >= stay.0 {
             let machines = world.scenario.machines();
-            *node = NodeId((node.0 + machines * 3 / 8 + 3) % machines);
+            let next = node.0 + machines * 3 / 8 + 3;
+            let mut others = (next..next + machines).map(|it| NodeId(it % machines));
+            *node = others.find(|&it| world.awake(it).is_some()).unwrap_or(*node);
             *stay = (world.now() + stay.1, 2 * stay.1);
         }
     }

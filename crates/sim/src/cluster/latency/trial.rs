@@ -7,7 +7,7 @@ use tidewater_cluster::{NodeId, usual_workers};
 use tidewater_dataflow::Epoch;
 use tidewater_workload::{Recipe, Shape, Workload};
 
-use super::backlog::time_a_backlog;
+use super::backlog::{time_a_backlog, time_catching_up};
 use super::figures::{EpochFigures, Figures, MachineFigures};
 use super::findings::{check_digests, latest_generation};
 use super::freeze::time_a_recovery;
@@ -60,6 +60,12 @@ pub struct Trial {
     /// Afterwards freeze the largest minority, with the leader, and time the next epoch
     #[arg(long)]
     pub freeze: bool,
+    /// Freeze only so many machines
+    #[arg(long, value_name = "MACHINES", requires = "freeze")]
+    pub frozen: Option<u32>,
+    /// After the freeze, have the producers send all that they owe, and time how long it takes to catch up
+    #[arg(long, requires = "freeze")]
+    pub catch_up: bool,
     /// Afterwards freeze one member of the first replica, and time so many more epochs
     #[arg(long, value_name = "EPOCHS", conflicts_with = "freeze", value_parser = value_parser!(u64).range(1..=500))]
     pub lose_member: Option<u64>,
@@ -187,13 +193,20 @@ impl Trial {
         let lose =
             |epochs| time_the_loss_of_a_member(sim, &mut producers, last + 1..last + 1 + epochs);
         let loss = self.lose_member.map(lose).transpose()?;
-        let stall = self.freeze.then(|| time_a_recovery(sim, &mut producers, Epoch(last + 1)));
-        let catch_up = |late| time_a_backlog(sim, &mut producers, last + 1, late);
-        let catching_up = self.backlog.map(catch_up).transpose()?;
+        let (takers, origin) = (producers.nodes.clone(), sim.now() + PERIOD);
+        let minority = (self.machines - 1) / 2;
+        let frozen = self.frozen.unwrap_or(minority).min(minority);
+        let freeze = || time_a_recovery(sim, &mut producers, Epoch(last + 1), frozen);
+        let stall = self.freeze.then(freeze).transpose()?;
+        let catching_up = match self.backlog {
+            Some(late) => Some(time_a_backlog(sim, &mut producers, last + 1, late)?),
+            None if self.catch_up => Some(time_catching_up(sim, &mut producers, last + 2, origin)?),
+            None => None,
+        };
         Ok(Figures {
             epochs,
             machines,
-            takers: producers.nodes,
+            takers,
             leader,
             elections,
             generations,
@@ -201,7 +214,7 @@ impl Trial {
             waits: producers.waits,
             loss,
             catching_up,
-            stall: stall.transpose()?,
+            stall,
         })
     }
 

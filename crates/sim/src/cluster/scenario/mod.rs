@@ -328,6 +328,7 @@ impl Scenario {
         ledger.forward_from = usize::MAX;
         checkpoints.every_bytes_per_node /= prices.weight;
         checkpoints.chunk_bytes /= prices.weight as usize;
+        checkpoints.least_window_bytes /= prices.weight as usize;
         checkpoints.bytes_per_second /= prices.weight;
         let plain = Scenario::without_faults(machines, workers);
         let ((latency, jitter), (_, disk_time)) = (Prices::HOP, Prices::SYNC);

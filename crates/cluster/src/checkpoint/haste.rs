@@ -1,0 +1,20 @@
+//! How much a checkpoint may get in the way of epochs: **the more, the more work is unsaved.**
+//!
+//! With little unsaved, chunks move only in the idle window. That window shrinks as epochs get slower, and on a
+//! slow machine it may carry less than the job changes. Each save would then be longer than the last, until
+//! input had to wait. So beyond that point a member may keep a queue at any time, and it grows with the work.
+//! The quick members have finished by then, so only the slow ones do.
+
+use std::time::Duration;
+
+use crate::timing::{LONGEST_QUEUE, SHORTEST_QUEUE};
+
+/// The shares of the limit on unsaved work at which the queue is shortest, and longest.
+const PRESSED_FROM: f64 = 0.25;
+pub(super) const HURRIED_FROM: f64 = 0.75;
+
+/// The queue that a checkpoint may keep outside the idle window, at this share of the limit.
+pub(crate) fn queue_at(share_of_limit: f64) -> Option<Duration> {
+    let part = (share_of_limit - PRESSED_FROM) / (HURRIED_FROM - PRESSED_FROM);
+    (part > 0.0).then(|| SHORTEST_QUEUE + (LONGEST_QUEUE - SHORTEST_QUEUE).mul_f64(part.min(1.0)))
+}

@@ -1,0 +1,92 @@
+//! How long a checkpoint waits for a replica that is behind another.
+//!
+//! Only the replica that owns the chain can save an increment, and any other must save in full. So **the owner is
+//! waited for as long as that full save would take,** and for less as the unsaved work nears its limit. One that is
+//! half way to its cut by then keeps it.
+
+use std::time::Duration;
+
+use tidewater_ledger::{Cut, GenerationRecord};
+use tidewater_progress::Epoch;
+
+use super::cost::SavePlan;
+use crate::announce::Announcer;
+use crate::context::Context;
+use crate::placement::Plan;
+use crate::timing::{SAVE_DEADLINE, WAIT_FOR_SAVER};
+
+#[derive(Default)]
+pub(super) struct Laggard {
+    share_of_limit: f64,
+    unreached: Option<Unreached>,
+}
+
+/// A cut that only other replicas have passed.
+#[derive(Clone, Copy)]
+struct Unreached {
+    cut: Cut,
+    /// The epoch that its saver was at then, and the one that it is at now, each with the time since when.
+    first: (Epoch, Duration),
+    latest: (Epoch, Duration),
+}
+
+impl Laggard {
+    pub fn follow(&mut self, cx: &Context, announcer: &Announcer, share_of_limit: f64) {
+        self.share_of_limit = share_of_limit;
+        self.unreached = self.find_unreached(cx, announcer);
+    }
+
+    fn find_unreached(&self, cx: &Context, announcer: &Announcer) -> Option<Unreached> {
+        let cut = cx.state().checkpoints().closed_cut()?;
+        let now = (announcer.unfinished_in(cx.generation(cut.generation)?), cx.now);
+        let is_passed = cx.generations().any(|it| announcer.unfinished_in(it) > cut.epoch);
+        let known = self.unreached.filter(|it| it.cut == cut);
+        let first = known.map_or(now, |it| it.first);
+        let latest = known.map(|it| it.latest).filter(|it| it.0 == now.0).unwrap_or(now);
+        (is_passed && now.0 <= cut.epoch).then_some(Unreached { cut, first, latest })
+    }
+
+    /// Whether another replica is serving, and has waited long enough for `owner` if it began to at `since`.
+    fn has_waited(
+        &self,
+        cx: &Context,
+        announcer: &Announcer,
+        owner: &GenerationRecord,
+        since: Duration,
+    ) -> bool {
+        // Among hundreds of small machines, a full save would put the replica that serves behind too.
+        let patience = match cx.ledger.grid().is_sparse() {
+            true => SAVE_DEADLINE,
+            false => (SavePlan::of(cx, 1.0 / owner.members.len() as f64).duration())
+                .mul_f64((1.0 - self.share_of_limit).max(0.0)),
+        };
+        announcer.is_covered(cx, owner.generation)
+            && cx.now > since + patience.max(WAIT_FOR_SAVER) + cx.ledger.backoff()
+    }
+
+    /// Whether `owner` has stood still for so long already that it is to get no cut.
+    pub fn is_passed_over(
+        &self,
+        cx: &Context,
+        announcer: &Announcer,
+        owner: &GenerationRecord,
+    ) -> bool {
+        let awaited = announcer.unfinished_in(owner).max(Plan::of(owner).live_from);
+        announcer.closed_at(awaited).is_some_and(|closed_at| {
+            let since = closed_at.max(announcer.advanced_at(owner.generation).unwrap_or_default());
+            self.has_waited(cx, announcer, owner, since)
+        })
+    }
+
+    /// The cut to give up, so that another replica saves. A bulk load and a change of job each need the cut that
+    /// they have.
+    pub fn cut_to_give_up(&self, cx: &Context, announcer: &Announcer) -> Option<Cut> {
+        let Unreached { cut, first, latest } = self.unreached?;
+        let is_needed =
+            cx.state().unsaved_bulk_load().is_some() || cx.state().builds().fence.is_some();
+        let is_far = 2 * latest.0.0 <= first.0.0 + cut.epoch.0
+            && self.has_waited(cx, announcer, cx.generation(cut.generation)?, first.1);
+        let has_stalled = cx.now > latest.1 + SAVE_DEADLINE + cx.ledger.backoff();
+        ((is_far || has_stalled) && !is_needed).then_some(cut)
+    }
+}
