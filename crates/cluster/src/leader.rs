@@ -28,7 +28,7 @@ use crate::announce::Announcer;
 use crate::arrangement::untold_zones;
 use crate::checkpoint::{Pace, Scheduler, Trimming, UnsavedWork};
 use crate::context::{Context, Waiter};
-use crate::health::{FailureDetector, Monitor, Stragglers};
+use crate::health::{FailureDetector, Monitor, Race, Stragglers};
 use crate::overlay::Neighbourhood;
 use crate::placement::next_change;
 use crate::protocol::{Body, Heartbeat, HeartbeatReply};
@@ -37,6 +37,7 @@ use crate::protocol::{Body, Heartbeat, HeartbeatReply};
 pub(crate) struct Leader {
     pub detector: FailureDetector,
     stragglers: Stragglers,
+    race: Race,
     scheduler: Scheduler,
     trimming: Trimming,
     /// Whether a proposal is on its way. The next is decided only once its outcome is known.
@@ -54,6 +55,7 @@ impl Leader {
         Leader {
             detector: FailureDetector::new(cx, predecessor, monitor),
             stragglers: Stragglers::new(cx.now),
+            race: Race::default(),
             scheduler: Scheduler::default(),
             trimming: Trimming::default(),
             is_proposing: false,
@@ -99,6 +101,7 @@ impl Leader {
         self.detector.tick(cx);
         cx.ledger.set_damaged_nodes(self.detector.damaged());
         self.stragglers.tick(cx, announcer, &self.detector);
+        self.race.tick(cx, announcer, |it| self.detector.is_recovering(it));
         self.chase_heartbeats(cx);
         let (detector, space) = (&self.detector, &self.detector.disk_space(cx));
         let situation = Situation { cx, announcer, unsaved, detector, space };
@@ -113,10 +116,10 @@ impl Leader {
         let input_waits = situation.input_waits_for_room(&self.news);
         self.trimming.follow(cx, announcer, situation.laggards(), input_waits);
 
-        let straggler = self.stragglers.find(cx, announcer, detector, damping);
+        let straggler = self.stragglers.find(cx, announcer, detector, damping, &self.race);
         let survey = detector.survey(
             cx,
-            announcer,
+            (announcer, &self.race),
             damping,
             straggler.as_ref().map(|it| it.node),
             failed.keys().copied().collect(),
@@ -149,7 +152,8 @@ impl Leader {
             return;
         }
         let change = next_change(&survey);
-        self.pending = PendingChange::follow(self.pending.take(), change.as_ref(), situation);
+        self.pending =
+            PendingChange::follow(self.pending.take(), change.as_ref(), &survey, situation);
         self.news.left_out = news::left_out(situation, change.is_some());
         self.news.moves = self.pending.as_ref().map(PendingChange::moves).unwrap_or_default();
         self.scheduler.note_wait_for_close(cx, situation.awaits_close_in_vain(&self.news));

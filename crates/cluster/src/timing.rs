@@ -209,6 +209,8 @@ pub(crate) const LONG_REPLAY: Duration = seconds(8);
 pub(crate) const WAIT_FOR_CHECKPOINT: Duration = seconds(60);
 /// How long it waits for its members to fetch the workers that are new to them.
 pub(crate) const WAIT_FOR_PREPARATION: Duration = seconds(20);
+/// How long a replica that is losing the race waits for the seal of its own save, unless input waits for that.
+pub(crate) const WAIT_FOR_OWN_SEAL: Duration = seconds(10);
 /// How long it waits for a backlog to clear. One that lasts longer needs the nodes on offer.
 pub(crate) const WAIT_FOR_BACKLOG: Duration = seconds(30);
 /// How long it waits for another replica to keep up. If that never does, nodes must still be removable.
@@ -226,9 +228,10 @@ pub(crate) const ROUND_TRIP_REMEMBERED: Duration = seconds(600);
 pub(crate) const LATE_WITH_SAVE: Duration = millis(1500);
 /// How long a new cluster takes input before its first swap. Until then there is little to replay.
 pub(crate) const FIRST_SWAP_AFTER: Duration = seconds(6);
-/// How long a generation runs before a swap, if its members can keep their state, and if they cannot.
-pub(crate) const SWAP_BY_ROLLBACK_AFTER: Duration = seconds(60);
-pub(crate) const SWAP_BY_RESTORE_AFTER: Duration = seconds(120);
+/// How long a generation runs before a swap.
+pub(crate) const SWAP_AFTER: Duration = seconds(60);
+/// The same if it is losing the race. By then its members' stolen time is that of machines at work.
+pub(crate) const SWAP_OF_LOSER_AFTER: Duration = seconds(10);
 /// The same if it is the only one, so that announcements wait for the swap.
 pub(crate) const SWAP_ALONE_AFTER: Duration = seconds(300);
 

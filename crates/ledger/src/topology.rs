@@ -58,6 +58,12 @@ impl Topology {
         self.nodes > self.mesh_up_to
     }
 
+    /// Whether each of so many `replicas` should have only the members that its workers need. Those that
+    /// race each other gain more from quiet machines than from many.
+    pub fn limits_size_of(self, replicas: u32) -> bool {
+        (replicas > 1 && self.is_sparse()) || (replicas > 2 && self.has_spares())
+    }
+
     /// Whether the machines are taken to be small ones, of which only the quickest should have workers.
     pub fn has_small_machines(self) -> bool {
         self.nodes >= 200

@@ -9,13 +9,14 @@ use std::time::Duration;
 use tidewater_ledger::{Cut, GenerationRecord, NodeId, State, Topology};
 use tidewater_progress::{Epoch, Generation, WorkerId};
 
+use super::race::Race;
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::{Threshold, placement};
 use crate::protocol::Signals;
 use crate::timing::{
-    BURDEN_OF_SPARE_REMEMBERED, BURDEN_REMEMBERED, FIRST_SWAP_AFTER, LATE_WITH_SAVE,
-    SWAP_ALONE_AFTER, SWAP_BY_RESTORE_AFTER, SWAP_BY_ROLLBACK_AFTER,
+    BURDEN_OF_SPARE_REMEMBERED, BURDEN_REMEMBERED, FIRST_SWAP_AFTER, LATE_WITH_SAVE, SWAP_AFTER,
+    SWAP_ALONE_AFTER, SWAP_OF_LOSER_AFTER,
 };
 
 const LEADING: f64 = 70.0;
@@ -25,8 +26,8 @@ const TAKING_INPUT: f64 = 25.0;
 const LATE_WITH_SAVES: f64 = 70.0;
 /// If more than one node in so many takes input, each takes too little of it to count.
 const TAKERS_ONE_IN: u32 = 6;
-/// The burden that a swap must take off a replica. One that needs a whole restore, or that no other
-/// replica covers for, must gain twice that.
+/// The burden that a swap must take off a replica. One that is losing the race need gain only half of that,
+/// and one that runs alone must gain twice that.
 const LEAST_GAIN: u32 = 30;
 /// A replica that is first with under one epoch in so many is not missed while it starts again.
 const SELDOM_FIRST_ONE_IN: usize = 4;
@@ -35,7 +36,7 @@ const CRIPPLING_BURDEN: u32 = 50;
 
 #[derive(Default)]
 pub(super) struct Burdens {
-    /// Each node's burden apart from leading, as a moving average.
+    /// Each node's burden apart from leading, as a moving average. It is never less than what is being stolen.
     averages: BTreeMap<NodeId, f64>,
     typical: Signals,
     /// When this leader first saw input, and when it last measured.
@@ -76,7 +77,8 @@ impl Burdens {
         let members =
             BTreeSet::from_iter(cx.generations().flat_map(|it| &it.members).map(|it| it.node));
         for (node, signals) in signals {
-            let burden = f64::from(self.stolen(*signals))
+            let stolen = f64::from(self.stolen(*signals));
+            let burden = stolen
                 + TAKING_INPUT * f64::from(takers.contains(node))
                 + LATE_WITH_SAVES * f64::from(self.late.iter().all(|it| it.contains(node)));
             let average = self.averages.entry(*node).or_default();
@@ -85,6 +87,7 @@ impl Burdens {
                 false => (cx.now - since + cx.timings.tick).min(BURDEN_REMEMBERED),
             };
             *average += (burden - *average) * (cx.now - last_at).div_duration_f64(window).min(1.0);
+            *average = average.max(stolen);
         }
     }
 
@@ -135,30 +138,37 @@ impl Burdens {
     pub fn threshold(
         &self,
         cx: &Context,
-        announcer: &Announcer,
+        (announcer, race): (&Announcer, &Race),
         record: &GenerationRecord,
     ) -> Threshold {
         let (state, generation) = (cx.state(), record.generation);
         let seen_at = self.seen_at.get(&generation).copied().unwrap_or(cx.now);
         let measured_since = self.measured.map_or(cx.now, |(since, _)| since);
+        if race.is_losing(generation) && cx.now >= seen_at + SWAP_OF_LOSER_AFTER {
+            let is_pressing = Topology::of(cx.voters()).has_spares();
+            return Threshold { least_gain: LEAST_GAIN / 2, least_burden: 0, is_pressing };
+        }
         let is_first = state.checkpoint().is_none() && seen_at <= measured_since;
         let (wait, least_gain) = if is_first {
             (FIRST_SWAP_AFTER, LEAST_GAIN)
         } else if cx.generations().count() == 1 {
             (SWAP_ALONE_AFTER, 2 * LEAST_GAIN)
-        } else if state.checkpoints().is_owner(generation) {
-            (SWAP_BY_ROLLBACK_AFTER, LEAST_GAIN)
         } else {
-            (SWAP_BY_RESTORE_AFTER, 2 * LEAST_GAIN)
+            (SWAP_AFTER, LEAST_GAIN)
         };
-        // Under a backlog every member looks burdened, and a replay would only add to it.
+        // A replay would only add to the backlog of the replica that serves.
         let keeps_up = state.unannounced().next() >= state.open_epoch();
         if !keeps_up || cx.now < seen_at.max(measured_since) + wait {
             return Threshold::NEVER;
         }
         let all: usize = cx.generations().map(|it| announcer.recent_wins(it.generation)).sum();
         let is_free = is_first || SELDOM_FIRST_ONE_IN * announcer.recent_wins(generation) < all;
-        Threshold { least_gain, least_burden: if is_free { 0 } else { CRIPPLING_BURDEN } }
+        let least_burden = if is_free { 0 } else { CRIPPLING_BURDEN };
+        Threshold {
+            least_gain,
+            least_burden,
+            is_pressing: is_first && state.open_epoch() == Epoch(0),
+        }
     }
 }
 

@@ -8,6 +8,7 @@ use tidewater_progress::Generation;
 
 use super::burdens::Burdens;
 use super::poor_links::{Reports, delayed_by_losses};
+use super::race::Race;
 use super::speeds::Speeds;
 use super::{FlapDamping, Monitor};
 use crate::announce::Announcer;
@@ -262,11 +263,12 @@ impl FailureDetector {
 
     /// Whether some generation has yet to be joined by all its members, or is restoring or replaying.
     pub fn is_any_recovering(&self, cx: &Context) -> bool {
-        cx.generations_and_shadows().any(|record| {
-            let mut statuses =
-                record.members.iter().map(|it| self.member(it.node, record.generation));
-            statuses.any(|status| status.is_none_or(|it| it.is_recovering))
-        })
+        cx.generations_and_shadows().any(|record| self.is_recovering(record))
+    }
+
+    pub fn is_recovering(&self, record: &GenerationRecord) -> bool {
+        let mut statuses = record.members.iter().map(|it| self.member(it.node, record.generation));
+        statuses.any(|status| status.is_none_or(|it| it.is_recovering))
     }
 
     /// Whether the leader's own network is so slow that it delays every acknowledgement and close.
@@ -325,7 +327,7 @@ impl FailureDetector {
     pub fn survey(
         &self,
         cx: &Context,
-        announcer: &Announcer,
+        (announcer, race): (&Announcer, &Race),
         damping: &FlapDamping,
         straggler: Option<NodeId>,
         failed_checkups: BTreeSet<NodeId>,
@@ -361,7 +363,7 @@ impl FailureDetector {
                 has_guessed_wrong: announcer.unfinished_in(record)
                     >= cx.state().checkpoints().first_untrimmed()
                     && self.find_member(record, |it| it.overtaken && !it.is_recovering).is_some(),
-                threshold: self.burdens.threshold(cx, announcer, record),
+                threshold: self.burdens.threshold(cx, (announcer, race), record),
             })
         };
         let damaged = self.damaged().filter(|&it| cx.state().membership().is_voter(it)).count();

@@ -7,6 +7,7 @@
 //!           ── links: who misses pings ─┴─────▶ Stragglers: who is worth a generation to be rid of
 //!                                  heartbeats   shares: who gets fewer workers in the next one
 //!                                               Burdens: who is better left as a spare
+//!                                               Race: which replica may lose both kinds at once
 //!                                               Checkups: whom an overdue epoch is waiting for
 //! ```
 //!
@@ -31,6 +32,7 @@ mod meter;
 mod monitor;
 mod pauses;
 mod poor_links;
+mod race;
 mod readiness;
 pub(crate) mod shares;
 mod speeds;
@@ -42,6 +44,7 @@ pub(crate) use self::damping::FlapDamping;
 pub(crate) use self::detector::FailureDetector;
 pub(crate) use self::monitor::Monitor;
 pub(crate) use self::pauses::Pauses;
+pub(crate) use self::race::{Race, is_ahead};
 pub(crate) use self::readiness::Readiness;
 pub use self::readiness::{NotServing, Unready};
 pub(crate) use self::straggler::Stragglers;

@@ -5,12 +5,15 @@
 //! lateness exceeds what moving the workers would cost,** as in renting skis until the rent would have
 //! bought them. So the lateness that is charged, and the move, come to about twice the cost of moving.
 //!
+//! A move costs clients nothing while another replica keeps up. So there it is enough that the member's
+//! replica [is losing the race](super::race), if that replica can go on without it.
+//!
 //! A relief causes a restore, whose traffic makes other nodes look slow. Three guards keep that from
 //! feeding on itself:
 //!
 //! - nobody is charged under *shared load*, which is a recovery or a surge of input, nor while a backlog
 //!   is shrinking;
-//! - the only one of several replicas that keeps up is never restarted;
+//! - the only one of several replicas that keeps up, or the furthest if none does, is never restarted;
 //! - no relief follows another until that one has been seen to help, or its back-off is over.
 //!
 //! Lateness that is not charged has no bound. A node that is slow in a way that no signal shows is
@@ -23,10 +26,12 @@ use std::time::Duration;
 use tidewater_ledger::{GenerationRecord, NodeId};
 use tidewater_progress::Generation;
 
+use super::race::{Race, is_ahead};
 use super::{FailureDetector, FlapDamping};
 use crate::announce::Announcer;
 use crate::checkpoint::cost;
 use crate::context::Context;
+use crate::placement::can_lose_a_member;
 use crate::protocol::Symptom;
 use crate::timing::{RELIEF_PROOF, SIGNALS_REMEMBERED, lateness_forgotten};
 
@@ -138,13 +143,14 @@ impl Stragglers {
         announcer: &Announcer,
         detector: &FailureDetector,
         damping: &FlapDamping,
+        race: &Race,
     ) -> Option<Straggler> {
         if self.scores.is_empty() || !damping.allows_relief(self.well_at, cx.now) {
             return None;
         }
         let is_needed = |record: &GenerationRecord| {
             cx.generations().count() > 1
-                && announcer.keeps_up(cx, record)
+                && (announcer.keeps_up(cx, record) || is_ahead(cx, announcer, record))
                 && !announcer.is_covered(cx, record.generation)
         };
         cx.generations().filter(|record| !is_needed(record)).find_map(|record| {
@@ -154,6 +160,14 @@ impl Stragglers {
                 .filter(|(_, score)| cx.now >= score.since + cx.config.failure_timeout)
                 .map(|(node, score)| (score.total(is_serving), node, score))
                 .max_by_key(|&(lateness, ..)| lateness)?;
+            // A slow replica is a better standby than none.
+            if race.is_losing(record.generation)
+                && !is_serving
+                && can_lose_a_member(record.members.len() as u32, cx.voters(), &cx.config)
+            {
+                let evidence = format!("{}, and its replica keeps being late", score.symptom);
+                return Some(Straggler { node, evidence });
+            }
             // A move that ends within the latency target makes nobody late.
             let cost = cost::recovery_time(cx, announcer, record, detector.bytes_per_second())
                 .saturating_sub(cx.config.latency_target);

@@ -9,10 +9,11 @@ use super::seating::Seating;
 use super::situation::Situation;
 use crate::builds::is_seal_put_off;
 use crate::checkpoint::cost;
+use crate::health::is_ahead;
 use crate::placement::{Change, Survey};
 use crate::timing::{
     LONG_REPLAY, SHORT_REPLAY, WAIT_FOR_BACKLOG, WAIT_FOR_CHECKPOINT, WAIT_FOR_COVER,
-    WAIT_FOR_PREPARATION,
+    WAIT_FOR_OWN_SEAL, WAIT_FOR_PREPARATION,
 };
 
 /// How many increments a change lets pass, each shorter than the last, for its replay to become short.
@@ -22,6 +23,7 @@ const MOST_INCREMENTS_AWAITED: usize = 3;
 pub(super) struct PendingChange {
     replica: u32,
     is_urgent: bool,
+    is_pressing: bool,
     since: Duration,
     /// The sealed checkpoint at that time.
     checkpoint: Option<Cut>,
@@ -39,15 +41,19 @@ impl PendingChange {
     pub fn follow(
         last: Option<Self>,
         change: Option<&Change>,
+        survey: &Survey,
         situation: Situation,
     ) -> Option<Self> {
         let change @ &Change { replica, is_urgent, .. } = change?;
         let cx = situation.cx;
         let (since, checkpoint) = (cx.now, cx.state().checkpoint().map(|sealed| sealed.cut()));
-        let last = last.filter(|it| (it.replica, it.is_urgent) == (replica, is_urgent));
+        let is_pressing = !is_urgent && survey.is_pressing(change);
+        let kind = (replica, is_urgent, is_pressing);
+        let last = last.filter(|it| (it.replica, it.is_urgent, it.is_pressing) == kind);
         let mut pending = last.unwrap_or(PendingChange {
             replica,
             is_urgent,
+            is_pressing,
             since,
             checkpoint,
             seating: None,
@@ -84,7 +90,7 @@ impl PendingChange {
 
     /// Whether it is waiting for a checkpoint, which would shorten its replay.
     pub fn awaits_checkpoint(&self, situation: Situation) -> bool {
-        !self.is_urgent && !self.is_cheap(situation)
+        !self.is_urgent && !self.is_pressing && !self.is_cheap(situation)
     }
 
     /// Whether that is all that it waits for, so that the next increment should be as short as can be.
@@ -112,6 +118,11 @@ impl PendingChange {
         if self.is_urgent || for_handover.chain(saver).any(|it| survey.is_broken(it.replica)) {
             return !survey.awaits_a_node() || waited >= cx.config.failure_timeout;
         }
+        if self.is_pressing && state.open_epoch() == Epoch(0) {
+            return self.is_cheap(situation) && !survey.awaits_a_node();
+        } else if self.is_pressing {
+            return self.is_covered(situation, survey) && !self.awaits_own_seal(situation);
+        }
         let is_saving = state.pending_checkpoint().is_some_and(|checkpoint| {
             let cut = checkpoint.cut();
             let last_needed = if is_seal_put_off(cx, cut) { cut.epoch.next() } else { cut.epoch };
@@ -135,6 +146,24 @@ impl PendingChange {
             && may_disturb
             && is_cheap
             && !is_saving
+    }
+
+    /// Whether a sound replica has got as far as this one, and none is recovering. A bulk load would be repeated.
+    fn is_covered(&self, situation: Situation, survey: &Survey) -> bool {
+        let Situation { cx, announcer, detector, .. } = situation;
+        cx.state().generation(self.replica).is_some_and(|it| !is_ahead(cx, announcer, it))
+            && !cx.generations().any(|it| survey.is_broken(it.replica))
+            && !survey.awaits_a_node()
+            && !detector.is_any_recovering(cx)
+            && cx.state().unsaved_bulk_load().is_none()
+    }
+
+    /// Whether the replica is saving, and that is worth waiting for. The move would undo it.
+    fn awaits_own_seal(&self, Situation { cx, unsaved, .. }: Situation) -> bool {
+        let saver =
+            cx.state().checkpoints().closed_cut().and_then(|it| cx.generation(it.generation));
+        let wait = if unsaved.is_at_limit() { WAIT_FOR_CHECKPOINT } else { WAIT_FOR_OWN_SEAL };
+        saver.is_some_and(|it| it.replica == self.replica) && cx.now < self.since + wait
     }
 
     /// Whether there is little to replay, or as little as one more checkpoint could make it.

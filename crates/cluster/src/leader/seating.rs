@@ -1,6 +1,6 @@
 //! The order of a generation's members, and the node of each worker.
 
-use tidewater_ledger::{Member, NodeId};
+use tidewater_ledger::{Member, NodeId, Topology};
 use tidewater_progress::WorkerId;
 
 use super::situation::Situation;
@@ -31,14 +31,22 @@ impl Seating {
             slow_nodes.insert(0, SlowNode { node: cx.node(), max_workers: cx.config.workers });
         }
         let mut held = holders_of_checkpoint(state, &cx.config);
+        // Half of the nodes have no burden, and this tells them apart.
+        let stolen =
+            |node| detector.heartbeat(node).map_or(0, |it| it.signals.stolen_percent as u32);
         let burdens = Burdens {
             leader: cx.node(),
+            are_measured: Topology::of(cx.voters()).has_spares(),
             takers: recent_takers(state),
             slow: &slow_nodes,
             burden: &|node| detector.burden(cx, node),
-            slowness: &|node| detector.slowness(cx, node),
+            slowness: &|node| detector.slowness(cx, node) + stolen(node),
         };
         assign_ranks(&mut members, &burdens, &mut held[0]);
+        // Otherwise worker 0 would get whichever seat the others leave.
+        if burdens.are_measured && !change.is_urgent && held[0].is_empty() {
+            held[0].extend(members.last().map(|it| it.node));
+        }
         let before = holders_in(state, change.replica, cx.config.workers);
         let holders = match state.format() {
             // The last release must be able to read the plans of an upgrade that is undone.

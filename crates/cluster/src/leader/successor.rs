@@ -3,6 +3,7 @@
 //! Each epoch waits for the leader four times, and no second replica hides that. In a small cluster the
 //! leader has too little to do for that to matter.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tidewater_ledger::{NodeId, Topology};
@@ -33,5 +34,8 @@ pub(super) fn quicker_successor(situation: Situation) -> Option<NodeId> {
     let takers = recent_takers(state);
     let able =
         speeds().filter(|&(node, speed)| speed >= SLOWEST_SUCCESSOR && cx.ledger.reaches(node));
-    able.map(|(node, _)| node).min_by_key(|node| (takers.contains(node), members.contains(node)))
+    let handicap = |&(node, speed): &(NodeId, f64)| {
+        (takers.contains(&node), members.contains(&node), Reverse((100.0 * speed) as u32))
+    };
+    able.min_by_key(handicap).map(|it| it.0)
 }

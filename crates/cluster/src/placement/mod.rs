@@ -20,6 +20,6 @@ pub(crate) use self::plan::{
 };
 pub(crate) use self::planner::{Change, NodeHealth, Presence, Running, Survey, next_change};
 pub(crate) use self::ranks::{Burdens, assign_ranks, give_the_root_a_share};
-pub(crate) use self::size::{fewest_members, most_members};
+pub(crate) use self::size::{can_lose_a_member, fewest_members, most_members};
 pub use self::size::{fewest_nodes, usual_replicas, usual_workers};
 pub(crate) use self::spares::Threshold;

@@ -170,7 +170,7 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
     let is_surplus = |change: &Change| change.replica as usize >= survey.wanted;
     changes.retain(|it| it.is_urgent || !it.members.is_empty() || running > 1 || is_surplus(it));
     changes.retain(|change| change.is_urgent || !survey.has_unreadable);
-    changes.into_iter().min_by_key(|change| !change.is_urgent)
+    changes.into_iter().min_by_key(|it| (!it.is_urgent, !it.is_urgent && !survey.is_pressing(it)))
 }
 
 impl Survey {
@@ -181,6 +181,12 @@ impl Survey {
             matches!(self.health(node).presence, Presence::Quiet | Presence::Expected)
                 && (is_first || self.replica_of(node).is_some())
         })
+    }
+
+    /// Whether an optional change would give new members to a replica that no client would miss.
+    pub fn is_pressing(&self, change: &Change) -> bool {
+        let threshold = self.replicas[change.replica as usize].threshold;
+        threshold.is_pressing && !change.members.is_empty() && self.mixed.is_none()
     }
 
     /// Whether a replica's generation cannot go on.

@@ -48,7 +48,7 @@ fn settle(survey: &mut Survey) -> Vec<(u32, Vec<u32>)> {
     while let Some(Change { replica, members, .. }) = next_change(survey) {
         history.push((replica, members.iter().map(|member| member.node.0).collect()));
         members.iter().for_each(|it| survey.nodes[it.node.index()].holds_workers = true);
-        let threshold = Threshold { least_gain: 30, least_burden: 0 };
+        let threshold = Threshold { least_gain: 30, ..Threshold::default() };
         survey.replicas[replica as usize] = Running { members, threshold, ..Running::default() };
         assert!(history.len() < 10, "it never settles: {history:?}");
     }

@@ -15,6 +15,8 @@ use super::spares::BEARABLE_BURDEN;
 /// The nodes that have less time for the job than others.
 pub(crate) struct Burdens<'a> {
     pub leader: NodeId,
+    /// Whether the cluster is large enough for burdens to be measured.
+    pub are_measured: bool,
     /// Those that have lately taken batches from clients.
     pub takers: BTreeSet<NodeId>,
     pub slow: &'a [SlowNode],
@@ -30,10 +32,10 @@ pub(crate) fn assign_ranks(
     burdens: &Burdens,
     coordinators: &mut Vec<NodeId>,
 ) {
-    let Burdens { leader, takers, slow, burden, slowness } = burdens;
+    let Burdens { leader, are_measured, takers, slow, burden, slowness } = burdens;
     let is_slow = |node| slow.iter().any(|it| it.node == node);
     // A root with little to do need only be neither the leader nor slow.
-    if !Topology::of(members.len()).has_busy_root() {
+    if members.is_empty() || !(*are_measured || Topology::of(members.len()).has_busy_root()) {
         if let Some(place) = members.iter().position(|member| member.node == *leader) {
             members.swap(place, 1.min(members.len() - 1));
         }
@@ -44,8 +46,10 @@ pub(crate) fn assign_ranks(
         let handicap = burden(node) + slowness(node);
         (is_slow(node), node == *leader, takers.contains(&node), handicap, Reverse(node))
     });
-    let parents = Tree::new(members.len() as u32).parents();
-    members[parents as usize..].reverse();
+    // Worker 0 is one thread that every epoch waits for, so it gets the best of all.
+    let parents = (Tree::new(members.len() as u32).parents() as usize).min(members.len() - 1);
+    members[..=parents].rotate_left(1);
+    members[parents..].reverse();
     coordinators.retain(|node| !is_slow(*node) && node != leader && !takers.contains(node));
     coordinators.retain(|&node| burden(node) <= BEARABLE_BURDEN / 2);
     if let Some(place) = members.iter().position(|it| coordinators.contains(&it.node)) {
@@ -74,7 +78,14 @@ mod tests {
         let takers = takers.iter().copied().map(NodeId).collect();
         assign_ranks(
             &mut members,
-            &Burdens { leader: NodeId(leader), takers, slow, burden: &|_| 0, slowness: &|_| 0 },
+            &Burdens {
+                leader: NodeId(leader),
+                are_measured: false,
+                takers,
+                slow,
+                burden: &|_| 0,
+                slowness: &|_| 0,
+            },
             &mut Vec::new(),
         );
         members.iter().map(|it| it.node.0).collect()
@@ -84,7 +95,7 @@ mod tests {
     fn no_burdened_node_sums_progress_or_gets_the_first_workers() {
         let (nodes, parents) = (ranked(64, 63, &[0, 62, 50], 61), Tree::new(64).parents() as usize);
         assert_eq!(nodes[parents..][..5], [61, 63, 0, 50, 62]);
-        assert_eq!(nodes[0], 60);
+        assert_eq!([nodes[63], nodes[0]], [60, 59]);
         assert_eq!(BTreeSet::from_iter(nodes), (0..64).collect());
     }
 
@@ -99,8 +110,7 @@ mod tests {
     #[test]
     fn before_any_input_the_first_nodes_are_taken_for_the_takers() {
         let nodes = ranked(20, 7, &[], 99);
-        assert_eq!((nodes[0], nodes.contains(&0)), (19, true));
-        assert!(nodes[19] > 10);
+        assert_eq!((nodes[19], nodes[0], nodes.contains(&0)), (19, 18, true));
     }
 
     #[test]

@@ -8,15 +8,16 @@ use tidewater_ledger::Topology;
 
 use crate::config::Config;
 
-const WORKERS_PER_MEMBER: u32 = 8;
-/// A replica may have so many members however few workers it has.
+/// Above 128 nodes. In a smaller cluster, a member has a worker for each core.
+const WORKERS_PER_SMALL_MEMBER: u32 = 8;
+/// A replica may have so many members however few workers it has, or half as many up to 128 nodes.
 const LEAST_LIMIT: u32 = 16;
 
 const ASSUMED_CORES: u32 = 4;
 /// These carry two million changes a second. More would mean larger replicas, and so later announcements.
 const ENOUGH_WORKERS: u32 = 512;
 /// Of small machines, only the quickest third should be members.
-const WORKERS_ON_SMALL_MACHINES: u32 = 36 * WORKERS_PER_MEMBER;
+const WORKERS_ON_SMALL_MACHINES: u32 = 36 * WORKERS_PER_SMALL_MEMBER;
 
 /// The replicas that suit so many machines in so many zones: see `journal/replicas.md`.
 pub fn usual_replicas(hosts: u32, zones: u32) -> u32 {
@@ -33,13 +34,17 @@ pub fn usual_workers(hosts: u32, replicas: u32) -> u32 {
 
 /// The most members of each replica while there are several. A lone replica has every node.
 pub(crate) fn most_members(voters: u32, config: &Config) -> u32 {
-    let limit = (config.workers / WORKERS_PER_MEMBER).max(LEAST_LIMIT).min(voters);
+    let founders = Topology::of(config.ledger.initial_nodes);
+    let limit = match founders.is_sparse() {
+        true => (config.workers / WORKERS_PER_SMALL_MEMBER).max(LEAST_LIMIT),
+        false => (config.workers / ASSUMED_CORES).max(LEAST_LIMIT / 2),
+    };
+    let limit = limit.min(voters);
     // Nodes are added for their memory or their processors, so replicas grow with the cluster.
     let grown = (limit * voters).div_ceil(config.ledger.initial_nodes).max(limit);
     // A limit that left only a few nodes out would keep a replica from doing without its burdened ones.
-    let is_limited = config.replicas > 1
-        && Topology::of(config.ledger.initial_nodes).is_sparse()
-        && grown < fewest_in_home(voters, config.replicas);
+    let is_limited =
+        founders.limits_size_of(config.replicas) && grown < fewest_in_home(voters, config.replicas);
     if is_limited { grown } else { voters.div_ceil(config.replicas) }
 }
 
@@ -58,6 +63,12 @@ pub fn fewest_nodes(voters: u32, replicas: u32) -> u32 {
 /// The fewest members that a replica may have, and so the nodes on which its state must fit.
 pub(crate) fn fewest_members(voters: u32, config: &Config) -> u32 {
     fewest_nodes(voters, config.replicas).min(most_members(voters, config)).max(1)
+}
+
+/// Whether a replica with so many `members` could do without one, or has many spares to take its place.
+pub(crate) fn can_lose_a_member(members: u32, voters: u32, config: &Config) -> bool {
+    members > fewest_members(voters, config)
+        || most_members(voters, config) < voters / config.replicas
 }
 
 #[cfg(test)]
@@ -83,6 +94,9 @@ mod tests {
         assert_eq!(members(128, 128, 2, 512), [48, 64]);
         assert_eq!(members(250, 250, 2, 512), [64, 64]);
         assert_eq!(members(128, 128, 2, 64), [48, 64]);
+        assert_eq!(members(128, 128, 3, 64), [16, 16]);
+        assert_eq!(members(128, 128, 7, 48), [12, 12]);
+        assert_eq!(members(128, 128, 3, 512), [32, 43]);
         assert_eq!(members(250, 250, 2, 200), [25, 25]);
         assert_eq!(members(1000, 1000, 2, 1000), [125, 125]);
         assert_eq!(members(250, 250, 2, 1000), [94, 125]);

@@ -28,10 +28,13 @@ pub(crate) struct Threshold {
     pub least_gain: u32,
     /// A node's burden counts towards that only if it is at least this.
     pub least_burden: u32,
+    /// Whether no client would miss the replica: it is losing the race, or no epoch has closed yet.
+    pub is_pressing: bool,
 }
 
 impl Threshold {
-    pub const NEVER: Threshold = Threshold { least_gain: u32::MAX, least_burden: 0 };
+    pub const NEVER: Threshold =
+        Threshold { least_gain: u32::MAX, least_burden: 0, is_pressing: false };
 }
 
 /// A generation that works.
@@ -42,7 +45,7 @@ pub(super) struct Incumbent {
 
 impl Incumbent {
     fn is_outdone_by(&self, others: &BTreeSet<NodeId>, burden: impl Fn(NodeId) -> u32) -> bool {
-        let Threshold { least_gain, least_burden } = self.threshold;
+        let Threshold { least_gain, least_burden, .. } = self.threshold;
         let worth = |members: &BTreeSet<NodeId>| {
             let burdens = members.iter().map(|&it| burden(it)).filter(|&it| it >= least_burden);
             i64::from(BEARABLE_BURDEN) * members.len() as i64 - burdens.map(i64::from).sum::<i64>()

@@ -398,10 +398,10 @@ fn with_two_replicas_a_paused_follower_delays_no_epoch() {
 }
 
 #[test]
-fn a_slow_replica_is_left_alone_while_the_other_serves_unless_it_falls_behind() {
+fn a_slow_replica_is_left_alone_while_the_other_serves_unless_it_misses_the_target() {
     let mut world = World::new(8, |config| {
         config.replicas = 2;
-        config.latency_target = Duration::from_millis(50);
+        config.latency_target = seconds(1);
     });
     let leader = world.leader(0);
     world.slow_down((leader + 1) % 8, 1, 47);

@@ -1,5 +1,7 @@
 //! Workers stay on the nodes that hold their state.
 
+use std::time::Duration;
+
 use crate::world::World;
 use crate::{frequent_checkpoints, seconds, two_replicas};
 
@@ -112,4 +114,62 @@ fn the_replica_that_clients_rely_on_is_interrupted_only_for_a_crippled_member() 
     (0..32).for_each(|node| world.steal_from(node, if node == burdened { 45 } else { 0 }));
     run(&mut world, 40);
     assert!(!world.members(0).contains(&burdened));
+}
+
+/// Sends an epoch each second until no `slow` node is a member, and returns how many that took. At each
+/// new generation, another replica must have been at work for longer than any restore here takes.
+fn epochs_until_rid_of(world: &mut World, slow: &[u32]) -> usize {
+    let (leader, mut moved_at) = (world.leader(0), Duration::ZERO);
+    let is_rid = |_: &usize| {
+        let (next, generations) = (world.now + seconds(1), world.generations.len());
+        world.send_epoch(leader);
+        world.run_until(|world| world.now >= next || world.generations.len() > generations);
+        if world.generations.len() > generations {
+            assert!(world.now > moved_at + Duration::from_millis(300), "two moved at once");
+            moved_at = world.now;
+        }
+        world.run_until(|world| world.now >= next);
+        !world.members(leader).iter().any(|it| slow.contains(it))
+    };
+    (1..40).find(is_rid).expect("a slow member has kept its workers")
+}
+
+/// Every replica has a slow member, so every epoch is late. None loses enough time to stand out as a straggler.
+#[test]
+fn every_replica_is_soon_moved_off_its_slow_machines_one_after_another() {
+    for (nodes, replicas, members) in [(72, 3, Some(24)), (32, 2, None)] {
+        let mut world = World::new(nodes, |config| {
+            frequent_checkpoints(config);
+            (config.replicas, config.workers) =
+                (if config.ledger.initial_nodes > 32 { 3 } else { 2 }, 16);
+            config.latency_target = Duration::from_millis(50);
+        });
+        let leader = world.leader(0);
+        for _ in 0..12 {
+            world.finish_epochs(leader, 1);
+            world.run_for(seconds(1));
+        }
+        let coordinator = |world: &World, replica| {
+            let record = world.node(leader).ledger().state().generation(replica).unwrap();
+            let mut members = record.members.iter().map(|it| it.node.0);
+            members.find(|&it| world.workers_of(it).contains(&0)).unwrap()
+        };
+        let slow = Vec::from_iter((0..replicas).map(|it| coordinator(&world, it)));
+        (0..nodes).for_each(|node| world.steal_from(node, 1 + (node % 7) as u8));
+        for (place, &node) in (0..).zip(&slow) {
+            world.steal_from(node, 35);
+            world.slow_down(node, 40 + 30 * place, 1);
+        }
+        let before = world.generations.len();
+        let epochs = epochs_until_rid_of(&mut world, &slow);
+        assert!(epochs <= 5 * replicas as usize, "it took {epochs} epochs");
+        world.finish_epochs(leader, 5);
+        assert_eq!(world.generations.len() - before, replicas as usize);
+        assert!(members.is_none_or(|it| world.members(leader).len() == it));
+        for replica in 0..replicas {
+            let record = world.node(leader).ledger().state().generation(replica).unwrap();
+            let quietest = record.members.iter().map(|it| it.node.0 % 7).min();
+            assert_eq!(Some(coordinator(&world, replica) % 7), quietest);
+        }
+    }
 }

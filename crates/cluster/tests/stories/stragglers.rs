@@ -54,6 +54,33 @@ fn the_only_replica_that_keeps_up_is_not_restarted_for_a_straggler() {
     assert_eq!(members_after_a_minute(&mut world, leader).len(), 8);
 }
 
+/// How many epochs pass before a starved member loses its workers, if under ten do. Its replica takes over
+/// the latency target with each, and under a period.
+fn epochs_until_relief_beside_another_replica(nodes: u32) -> Option<usize> {
+    let mut world = World::new(nodes, |config| {
+        tight_target(config);
+        config.replicas = 2;
+    });
+    let leader = world.leader(0);
+    let slow = (leader + 1) % nodes;
+    world.finish_epochs(leader, 2);
+    world.run_for(seconds(5));
+    world.steal_from(slow, 70);
+    world.slow_down(slow, 60, 1);
+    (1..10).find(|_| {
+        let next = world.now + seconds(1);
+        world.send_epoch(leader);
+        world.run_until(|world| world.now >= next);
+        !world.members(leader).contains(&slow)
+    })
+}
+
+#[test]
+fn beside_a_replica_that_is_on_time_a_straggler_goes_after_a_few_epochs_unless_its_own_needs_it() {
+    let epochs = [8, 4].map(epochs_until_relief_beside_another_replica);
+    assert!(matches!(epochs, [Some(3..=4), None]), "{epochs:?}");
+}
+
 #[test]
 fn a_slow_client_does_not_shield_the_straggler_that_it_sends_to() {
     let mut world = World::new(5, |_| {});

@@ -213,9 +213,13 @@ impl World {
         world.run_until(|world| (0..nodes).all(|node| folder(world, node).is_some()));
         let folders = (0..nodes).flat_map(|node| folder(&world, node)).collect();
         world.machines[0].node.as_mut().unwrap().form(folders).unwrap();
-        // The leader of a large cluster is a spare.
+        // The leader of a large cluster is a spare, and so is any node beyond three replicas of eight.
+        let mut config = Config::new(NodeId(0), nodes, WORKERS);
+        (world.tune)(&mut config);
+        let spares =
+            if config.replicas == 3 && nodes >= 36 { nodes - 24 } else { (nodes >= 24).into() };
         let idle = |world: &World| world.machines.iter().filter(|it| it.handle.is_none()).count();
-        world.run_until(|world| idle(world) <= usize::from(nodes >= 24));
+        world.run_until(|world| idle(world) <= spares as usize);
         world.run_until(|world| (0..nodes).all(|node| world.node(node).serving().is_ok()));
         world
     }

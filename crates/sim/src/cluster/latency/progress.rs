@@ -3,6 +3,7 @@
 use std::fmt;
 
 use tidewater_cluster::NodeId;
+use tidewater_ledger::GenerationRecord;
 
 use crate::cluster::simulation::Simulation;
 
@@ -17,7 +18,14 @@ pub fn log_progress(sim: &Simulation, node: NodeId, event: fmt::Arguments) {
         format!(", {bytes} MB pending at {cut} with {images} images")
     });
     let (unannounced, unsaved) = (state.unannounced(), state.first_epoch());
+    let hardware = &sim.world.scenario.hardware;
+    let worst = |it: &GenerationRecord| {
+        let stolen = it.members.iter().map(|member| hardware.stolen_from(member.node)).max()?;
+        (stolen > 0).then(|| format!("; generation {} loses up to {stolen}%", it.generation))
+    };
+    let records = (0..sim.world.scenario.config.replicas).filter_map(|it| state.generation(it));
+    let stolen = String::from_iter(records.filter_map(worst));
     sim.world.log(format_args!(
-        "{event}: {unannounced} is unannounced, {unsaved} unsaved, {chain} MB sealed for a state of {images}{pending}"
+        "{event}: {unannounced} is unannounced, {unsaved} unsaved, {chain} MB sealed for a state of {images}{pending}{stolen}"
     ));
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 use clap::{Parser, value_parser};
 use tidewater_cluster::{NodeId, usual_workers};
 use tidewater_dataflow::Epoch;
+use tidewater_ledger::Topology;
 use tidewater_workload::{Recipe, Shape, Workload};
 
 use super::backlog::{time_a_backlog, time_catching_up};
@@ -223,10 +224,10 @@ impl Trial {
         let has_engine = |node: NodeId| {
             world.machines[node.index()].process.iter().any(|it| it.engine.is_some())
         };
-        // A larger cluster may leave more nodes spare, once its replicas have one for every eight workers.
+        // A larger cluster may leave more nodes spare, once its replicas have at least one for every eight workers.
         let (busy, spare): (Vec<_>, Vec<_>) =
             world.scenario.nodes().partition(|&it| has_engine(it));
-        let has_enough = self.machines > 128
+        let has_enough = Topology::of(self.machines).limits_size_of(self.replicas)
             && busy.len() as u32 >= self.replicas * (world.scenario.config.workers / 8)
             && spare.into_iter().all(|it| world.is_serving(it));
         if !has_enough && !world.are_all_at_work() {
