@@ -91,16 +91,10 @@ over 300. With `--starved`, a machine that claims to lose 70% of its processor t
 
 ## Beside a replica that is on time
 
-A straggler beside such a replica is charged only for being a whole period behind, and must run up the cost of a restore
-and a replay. So a member that makes every epoch take 900 ms keeps its workers for good, and the race between replicas
-is lost. But that move costs clients nothing. With `experiments/quick-relief.patch`, the member goes once its replica
-has missed the target in three epochs that another had on time. It must still stand out by a signal, and all the guards
-above still hold. It stays if its replica would have to stop without it, since a slow standby is better than none.
-
-In the stories' world, a starved member of eight nodes goes after three or four epochs. The stories of stragglers, and
-the simulator's tests with `--straggler`, `--starved` and `--zones`, passed with this patch and
-[early elections](early-elections.md) together. It is not in the product, since it has not been run alone, nor with the
-latency tests that starve a machine.
+A straggler beside such a replica was charged only for being a whole period behind, and had to run up the cost of a
+restore and a replay. So a member that made every epoch take 900 ms kept its workers for good, though that move costs
+clients nothing. It now goes once its replica [is losing the race](losing-replicas.md). In the stories' world, a starved
+member of eight nodes goes after three or four epochs.
 
 ## What is not known
 

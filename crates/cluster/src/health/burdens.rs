@@ -164,10 +164,11 @@ impl Burdens {
         let all: usize = cx.generations().map(|it| announcer.recent_wins(it.generation)).sum();
         let is_free = is_first || SELDOM_FIRST_ONE_IN * announcer.recent_wins(generation) < all;
         let least_burden = if is_free { 0 } else { CRIPPLING_BURDEN };
+        // A load may be over before many replicas have made their first swaps in turn.
         Threshold {
             least_gain,
             least_burden,
-            is_pressing: is_first && state.open_epoch() == Epoch(0),
+            is_pressing: is_first && state.open_epoch() == Epoch(0) && cx.config.replicas > 2,
         }
     }
 }

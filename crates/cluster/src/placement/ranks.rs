@@ -34,12 +34,19 @@ pub(crate) fn assign_ranks(
 ) {
     let Burdens { leader, are_measured, takers, slow, burden, slowness } = burdens;
     let is_slow = |node| slow.iter().any(|it| it.node == node);
-    // A root with little to do need only be neither the leader nor slow.
+    // A root with little to do need only be neither the leader nor slow. Worker 0 gets the quietest of the rest.
     if members.is_empty() || !(*are_measured || Topology::of(members.len()).has_busy_root()) {
         if let Some(place) = members.iter().position(|member| member.node == *leader) {
             members.swap(place, 1.min(members.len() - 1));
         }
-        return members.sort_by_key(|member| is_slow(member.node));
+        members.sort_by_key(|member| is_slow(member.node));
+        let able = (1..members.len()).rev().filter(|&it| !is_slow(members[it].node));
+        let handicap = |&it: &usize| (members[it].node == *leader, slowness(members[it].node));
+        if let Some(quietest) = able.min_by_key(handicap) {
+            members[quietest..].rotate_left(1);
+            coordinators.retain(|&node| !is_slow(node));
+        }
+        return;
     }
     // Clients that list every node tend to send to the first few, once they start.
     members.sort_by_key(|&Member { node, .. }| {
@@ -114,8 +121,8 @@ mod tests {
     }
 
     #[test]
-    fn a_small_replica_keeps_only_the_leader_and_the_slow_from_its_root() {
-        assert_eq!(ranked(5, 0, &[1], 2), [1, 0, 3, 4, 2]);
+    fn a_small_replica_keeps_only_the_leader_and_the_slow_from_its_root_and_worker_0() {
+        assert_eq!(ranked(5, 0, &[1], 2), [1, 0, 3, 2, 4]);
         assert_eq!([ranked(1, 0, &[0], 0), ranked(0, 0, &[], 0)], [vec![0], vec![]]);
     }
 }
