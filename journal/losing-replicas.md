@@ -38,9 +38,10 @@ simulator.
 Up to 128 nodes, each of three or more replicas takes one member for four workers, if that is under three quarters of
 its home. On real machines, 7 replicas of 18 had beaten 3 of 42, but a home of 18 has room for only three spares.
 
-## In the simulator
+## In the stories
 
-FIGURES
+Every replica gets one member that loses 35% of its time, and makes each epoch late. On 32 nodes with two replicas, and
+on 72 with three, all are moved within seven epochs, one after another, with one generation each.
 
 ## What is not known
 
