@@ -7,6 +7,7 @@ import random
 import re
 import shutil
 import subprocess
+from collections import Counter
 from datetime import datetime
 from pathlib import Path
 from types import SimpleNamespace
@@ -17,6 +18,7 @@ from backup_sites import PAST_A_CHECKPOINT, digests, refusal_of, result_of, rows
 from cluster import PROGRAM, eventually
 from live_files import stored_bytes
 from s3_server import KEY_ID, SECRET_KEY
+from test_releases import rings
 
 RELEASES = Path(__file__).parent / "releases"
 # The store that `REPIN=1` writes again. Those of released formats are never touched.
@@ -437,3 +439,37 @@ def test_the_pinned_stores_of_this_format_and_every_earlier_one_are_restored(sit
             assert new.bookmarks() == {"pinned": "for-good"}
             assert new.client().send(rows_of(7), batch_id=("steady", 7)) == 7
             assert digests(new.pass_epochs(2)) == digests(history[epoch + 1 : epoch + 3])
+
+
+def pin_backup_at_a_checkpoint(sites, folder, archive):
+    old = sites()
+    last = old.pass_epochs(121)[-1]
+    eventually(lambda: (old.status()["checkpoint"] or {}).get("epoch") == last.epoch)
+    old.back_up(folder.as_uri())
+    story = {field: getattr(last, field) for field in ("cluster", "epoch", "digest", "chain")}
+    (folder / "story.json").write_text(json.dumps(story))
+    subprocess.run(["tar", "-cJf", archive, "--owner=0", "--group=0", "-C", folder, "."], check=True)
+
+
+def test_a_released_checkpoints_own_epoch_can_be_read_before_any_other_is_computed(sites, tmp_path):
+    """Release 63785029 wrote the archive, as `TIDEWATER_PROGRAM` with `PIN_RELEASED=1`."""
+    archive = RELEASES / "format-18-backup-at-a-checkpoint.tar.xz"
+    if os.environ.get("PIN_RELEASED"):
+        pin_backup_at_a_checkpoint(sites, tmp_path / "pinned", archive)
+    (folder := tmp_path / "store").mkdir()
+    subprocess.run(["tar", "-xf", archive, "-C", folder], check=True)
+    saved = SimpleNamespace(**json.loads((folder / "story.json").read_text()))
+    new = sites(empty=True).restore(folder.as_uri(), saved)
+    assert new.status()["checkpoint"]["epoch"] == saved.epoch
+    sums, outputs = Counter(), []
+    for epoch in range(saved.epoch + 1):
+        for a, b, delta in rows_of(epoch):
+            sums[a, b] += delta
+        outputs.append({account: ring for account, ring in rings(sums).items() if account != ring})
+    client = new.client()
+    for account, ring in list(outputs[-1].items())[::200]:
+        assert client.ring(account, saved.epoch).id == ring
+    feed = [line.split(",") for line in new.ask(f"/v1/epochs/{saved.epoch}/changes").splitlines()[1:]]
+    renames, moves = ({int(a): int(b) for kind, a, b in feed if kind == it} for it in ("rename", "move"))
+    folded = {account: renames.get(ring, ring) for account, ring in outputs[-2].items()} | renames | moves
+    assert moves and {account: ring for account, ring in folded.items() if account != ring} == outputs[-1]

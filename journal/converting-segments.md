@@ -35,3 +35,17 @@ and after the conversion. Every digest, ring, sum and feed matched the oracle. S
 between their restores.
 
 Without one worker's chunks, the conversion fails on its digest.
+
+## Measured
+
+One node of release 63785029 with 8 workers ran 130 epochs, and was then started with `--upgrade` on 4 threads of a busy
+machine. These are single runs, with assertions on. The time covers the restore, the conversion and a trial of 1 and 3
+epochs, which passed.
+
+| Graph | Scale | Checkpoint, MB | Time, s | CPU, s | Peak, GiB | The release's peak |
+|---|--:|--:|--:|--:|--:|--:|
+| `identity` | 0.02 | 655 | 2.5 | 10 | 1.6 | 1.9 |
+| `payments` | 0.01 | 452 | 4.6 | 15 | 1.2 | 1.3 |
+
+In proportion, 16 such machines would take 8 and 29 s at scale 1. We have not run that, and slower machines would miss
+the promise of 30 s if a fault repeated the conversion.
