@@ -32,6 +32,7 @@ impl Hubs<'_> {
         if self.0.is_empty() { None } else { self.0.get(&account).copied() }
     }
 
+    #[cfg(test)]
     pub fn iter(&self) -> impl Iterator<Item = (u64, Home)> {
         self.0.iter().map(|(&account, &home)| (account, home))
     }

@@ -77,10 +77,6 @@ impl<V: Copy + Default + PartialEq> Table<V> {
         entries.filter(|it| it.1 != V::default())
     }
 
-    pub fn bytes(&self) -> usize {
-        self.parts.iter().map(|it| size_of_val(&it.entries[..])).sum()
-    }
-
     /// Makes room for so many accounts in all.
     pub fn reserve(&mut self, accounts: usize) {
         let entries = accounts / PARTS * 3 / 2;

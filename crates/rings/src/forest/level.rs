@@ -112,10 +112,6 @@ impl Level<'_> {
         self.work.generation.expect("locking has set it")
     }
 
-    pub fn bytes(&self) -> usize {
-        self.graph.bytes() + size_of_val(&self.trees[..]) + size_of_val(&self.weights[..])
-    }
-
     pub fn whole_digest(&self) -> u64 {
         self.trees.iter().map(|it| it.digest(self.bounds.giant)).fold(0, u64::wrapping_add)
     }

@@ -88,10 +88,6 @@ impl<'a> Forest<'a> {
         self.progress.generation.expect("locking has set it")
     }
 
-    pub fn bytes(&self) -> usize {
-        self.lower.bytes() + self.upper.bytes()
-    }
-
     /// How many times a repair has placed a vertex, since the last restore or rollback.
     pub fn placed(&self) -> u64 {
         self.lower.work.placed + self.upper.work.placed
@@ -149,12 +145,6 @@ impl<'a> Forest<'a> {
     #[inline]
     pub fn tree_of_upper(&self, slot: u32) -> u32 {
         self.upper.stands_for[slot as usize]
-    }
-
-    /// Fetches a lower vertex, with its weight.
-    #[inline]
-    pub fn prefetch_vertex(&self, slot: u32) {
-        self.lower.prefetch_vertex(slot);
     }
 
     /// Fetches a lower vertex's tree.

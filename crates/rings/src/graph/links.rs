@@ -62,11 +62,6 @@ impl Graph<'_> {
         self.cache.generation.expect("locking has set it")
     }
 
-    pub fn bytes(&self) -> usize {
-        let sums = size_of_val(&self.sums[..]) + self.cache.sums.bytes();
-        size_of_val(&self.vertices[..]) + size_of_val(&self.lists[..]) + sums
-    }
-
     /// Every vertex, by slot. Even slot 0 is absent until another is pushed.
     #[inline]
     pub fn vertices(&self) -> &[Vertex] {

@@ -37,10 +37,6 @@ impl Sums {
         sums
     }
 
-    pub fn bytes(&self) -> usize {
-        self.rows.allocation_size() + 4 * self.free.capacity() + 14 * self.debts.len()
-    }
-
     pub fn get(&self, rows: &[Row], a: u32, b: u32) -> Option<i64> {
         self.rows.get(&[a.min(b), a.max(b)]).map(|&index| rows[index as usize].sum)
     }

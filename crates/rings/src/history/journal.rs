@@ -106,11 +106,6 @@ impl Journal {
         changes.map(|it| (it.ends[0], it.ends[1], it.delta()))
     }
 
-    /// At most how many those are.
-    pub fn links_len(&self) -> usize {
-        self.links.len()
-    }
-
     #[inline]
     pub(super) fn has_slot(&self, slot: Slot) -> bool {
         slot >= self.added.start || self.noted[0].contains(slot as usize)

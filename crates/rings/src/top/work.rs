@@ -70,6 +70,7 @@ impl SavedTop {
 }
 
 impl<'a> Top<'a> {
+    #[cfg(test)]
     pub fn forest(&self) -> &Forest<'a> {
         &self.forest
     }
