@@ -1,5 +1,8 @@
 //! Asks for memory ahead of its use, since most of the job's time is cache misses.
 
+/// What so many messages need is fetched together.
+pub const GROUP: usize = 32;
+
 /// Starts to fetch `list[at]`, which need not exist.
 #[inline(always)]
 pub fn prefetch<T>(list: &[T], at: usize) {

@@ -1,11 +1,10 @@
-//! One worker's share of an epoch's feed.
+//! Writes and reads one worker's share of an epoch's feed.
 //!
 //! Newcomers that change ring are listed, which costs less than their journal does. So are stayers, up to an allowance.
 //! Beyond that the feed names only their trees, and the rows are made when they are read.
 
-use borsh::{BorshDeserialize, BorshSerialize};
-
 use super::comparison::{Comparison, Stayers};
+use super::feed_rows::FeedRows;
 use super::table::Table;
 use super::trees::{each_stayer, lower_trees, trees_in_giants};
 use crate::change::mix;
@@ -16,17 +15,6 @@ use crate::look_up::Feed;
 const SLOTS_A_CHANGE: u64 = 256;
 /// So many rings are remembered while rows are listed. Any other is stored again.
 const RECENT: usize = 1 << 10;
-
-#[derive(BorshSerialize, BorshDeserialize)]
-pub struct FeedRows {
-    /// Other workers may have the same.
-    pub renames: Vec<(u64, u64)>,
-    /// Each account, with 0 if its ring is named for it, and otherwise with its ring's place in `rings`, from 1.
-    listed: Table<2>,
-    rings: Table<1>,
-    /// The trees whose accounts all move and are not listed, in ascending order, each with its ring.
-    pub unlisted: Vec<(u32, u64)>,
-}
 
 impl FeedRows {
     pub fn new(comparison: &Comparison, listed_one_in: u64) -> Self {

@@ -7,10 +7,11 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{AsOf, Scope};
 
-use super::answers::{EndFilter, Rank};
+use super::answers::Rank;
 use super::facts::Member;
 use super::keys::{Keys, Sieve};
 use super::past::{Past, SCATTERED, Sources};
+use super::past_links::EndFilter;
 use super::smallest::{Smallest, complete_to, keep_smallest};
 
 const SURVEY: &str = "largest degrees";

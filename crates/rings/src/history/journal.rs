@@ -12,7 +12,7 @@ use fixedbitset::FixedBitSet;
 use tidewater_dataflow::Epoch;
 
 use super::facts::{Kind, Member, Next, Node};
-use super::feed::FeedRows;
+use super::feed_rows::FeedRows;
 use super::table::{Table, fold_sign, unfold_sign};
 use crate::forest::{self, Tier, Tree};
 use crate::graph::Vertex;

@@ -7,7 +7,8 @@ use tidewater_dataflow::{AsOf, Scope};
 
 use super::keys::Keys;
 use super::past::{Past, SCATTERED, Sources};
-use super::questions::homes_of;
+use super::past_links::EndFilter;
+use super::questions::{homes_of, links_from};
 use super::smallest::{Smallest, smallest};
 use crate::ids::worker;
 use crate::look_up::Ring;
@@ -37,6 +38,26 @@ type Reached = Vec<(u64, bool)>;
 pub(super) fn register(sources: &Sources, scope: &Scope) {
     sources.answer(scope, SCAN, scan);
     sources.answer(scope, SEARCH, search);
+}
+
+/// Up to `limit` of a ring's links that come `after` one, each once, as `(from, to, sum)` in ascending
+/// order. Unless they are the last, it also returns what the rest come after.
+pub async fn links_in<J: AsOf>(
+    job: &J,
+    ring: Ring,
+    after: Option<(u64, u64)>,
+    limit: usize,
+) -> Result<(Vec<(u64, u64, i64)>, Option<(u64, u64)>), J::Error> {
+    let before = after.and_then(|(from, _)| from.checked_sub(1));
+    // One more than a page, since the first may have no links left.
+    let accounts = members(job, ring, before, limit + 1).await?;
+    let mut links = links_from(job, &accounts, EndFilter::Upward, after, limit + 1).await?;
+    let next = match links.len() > limit {
+        true => Some((links[limit - 1].0, links[limit - 1].1)),
+        false => accounts.get(limit).map(|&last| (last, u64::MAX)),
+    };
+    links.truncate(limit);
+    Ok((links, next))
 }
 
 /// The first `limit` members of `ring` that are above `after`, in ascending order.

@@ -5,9 +5,9 @@
 
 use std::ops::Range;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::Epoch;
 
-use super::answers::EndFilter;
 use super::facts::Member;
 use super::journal::Journal;
 use super::keys::Keys;
@@ -28,6 +28,28 @@ type Mark = (Epoch, usize);
 /// The present moment, for a read as of `epoch`.
 fn mark(epoch: Epoch, open: Option<&Journal>) -> Mark {
     open.map_or((epoch, 0), |it| (it.epoch, it.links.len()))
+}
+
+/// Which link ends a read is about.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum EndFilter {
+    /// Those whose sum is above zero.
+    Live,
+    /// The live ones that lead to a larger account, which is one for each link.
+    Upward,
+    /// The live ones, and those with this sum.
+    AndWithSum(i64),
+}
+
+impl EndFilter {
+    pub(super) fn takes(self, &(from, to, sum): &End) -> bool {
+        self.may_take(sum) && (from < to || !matches!(self, Self::Upward))
+    }
+
+    /// Whether it takes some ends with that sum.
+    pub(super) fn may_take(self, sum: i64) -> bool {
+        sum > 0 || matches!(self, Self::AndWithSum(other) if sum == other)
+    }
 }
 
 impl Past<'_> {

@@ -4,7 +4,8 @@
 
 use smallvec::SmallVec;
 
-use super::{COUNTED, Derived, GROUP, Shard, Witness};
+use super::{COUNTED, Derived, Shard, Witness};
+use crate::fetch::GROUP;
 use crate::graph::Vertex;
 use crate::ids::{Home, Label, Slot};
 use crate::message::{Message, Row};

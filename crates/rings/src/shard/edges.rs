@@ -1,5 +1,6 @@
 //! How many accounts each of a shard's labels shares with any other. The top is told only whether that is zero.
 
+use crate::fetch::GROUP;
 use crate::ids::{FIRST_PORT, Label};
 use crate::table::Table;
 
@@ -34,7 +35,7 @@ impl Edges {
         changes.sort_unstable_by_key(|it| it.0);
         let sum = |it: &[(u64, i8)]| (it[0].0, it.iter().map(|it| i32::from(it.1)).sum::<i32>());
         let sums = changes.chunk_by(|a, b| a.0 == b.0).map(sum).filter(|it| it.1 != 0);
-        for group in Vec::from_iter(sums).chunks(super::GROUP) {
+        for group in Vec::from_iter(sums).chunks(GROUP) {
             group.iter().for_each(|it| self.counts.prefetch(it.0));
             for &(pair, delta) in group {
                 let old = self.counts.get(pair);

@@ -2,7 +2,8 @@
 
 use smallvec::SmallVec;
 
-use super::{Derived, GROUP, Shard, Witness};
+use super::{Derived, Shard, Witness};
+use crate::fetch::GROUP;
 use crate::graph::Vertex;
 use crate::ids::{Home, Slot};
 use crate::message::{Message, Row};

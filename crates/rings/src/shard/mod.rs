@@ -32,9 +32,6 @@ use crate::limits::Limits;
 use crate::look_up::Ring;
 use crate::top::Verdict;
 
-/// What so many messages need is fetched together.
-const GROUP: usize = 32;
-
 /// Changes are counted for so many slots together.
 const COUNTED: usize = 1 << 12;
 

@@ -10,7 +10,7 @@ use smallvec::SmallVec;
 
 use super::edges::Edges;
 use super::ghost_labels::GhostLabels;
-use crate::fetch::prefetch;
+use crate::fetch::{GROUP, prefetch};
 use crate::forest::{Forest, Tier, Totals, Witness};
 use crate::graph::Vertex;
 use crate::ids::{ABSENT, FIRST_PORT, Home, IN_NO_TREE, Label, Slot};
@@ -213,7 +213,7 @@ impl Sharing {
         forest.take_moved(Tier::Upper).into_iter().for_each(|slot| self.lift(forest, slot));
         let mut moved = forest.take_moved(Tier::Lower);
         moved.append(&mut self.doubted);
-        for group in moved.chunks(super::GROUP) {
+        for group in moved.chunks(GROUP) {
             for &slot in group {
                 forest.graph().prefetch_vertex(slot);
                 self.prefetch(slot);

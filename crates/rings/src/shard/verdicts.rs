@@ -4,6 +4,7 @@ use bytemuck::{Pod, Zeroable};
 use tidewater_dataflow::{Cells, Column, Locked, Scope, State};
 
 use super::witness::Witness;
+use crate::fetch::GROUP;
 use crate::look_up::Ring;
 use crate::top::{FromTop, Giant, Verdict};
 
@@ -78,7 +79,7 @@ impl Verdicts<'_> {
     }
 
     pub fn hear(&mut self, news: &[FromTop], workers: u32, witness: &mut impl Witness) {
-        for group in news.chunks(super::GROUP) {
+        for group in news.chunks(GROUP) {
             let cell = |it: &FromTop| match *it {
                 FromTop::Verdict { label, .. } => self.by_port.get((label / workers) as usize),
                 _ => None,

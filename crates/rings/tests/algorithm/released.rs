@@ -12,6 +12,8 @@ use tidewater_workload::oracle::{Graph, Rings};
 /// Each epoch's changes, the last one's digest, the number of workers, the secret and the chunks.
 type Story = (Vec<Vec<Change>>, u64, u32, u64, Vec<(u32, Vec<u8>, SegmentSet)>);
 
+type Sums = BTreeMap<(u64, u64), i64>;
+
 fn stories() -> Vec<Story> {
     let pinned = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/algorithm/released-chains.bin");
     let path = std::env::var("RINGS_CHAINS").unwrap_or(pinned.into());
@@ -22,7 +24,7 @@ fn stories() -> Vec<Story> {
 struct Sequel {
     run: TestCluster,
     graph: Graph,
-    expected: Vec<(Rings, BTreeMap<(u64, u64), i64>)>,
+    expected: Vec<(Rings, Sums)>,
 }
 
 impl Sequel {
@@ -53,9 +55,9 @@ impl Sequel {
             (TestSnapshot(&self.run, Epoch(epoch as u64)), &self.expected[epoch]);
         assert_eq!(self.run.digest(job.1), right.digest());
         let right = BTreeMap::from_iter(right.iter());
-        let rows = rings::all_rings(job.clone()).try_concat().now_or_never().unwrap().unwrap();
+        let rows = rings::all_rings(job).try_concat().now_or_never().unwrap().unwrap();
         assert_eq!(BTreeMap::from_iter(rows), right);
-        let links = rings::all_links(job.clone()).try_concat().now_or_never().unwrap().unwrap();
+        let links = rings::all_links(job).try_concat().now_or_never().unwrap().unwrap();
         assert_eq!(&BTreeMap::from_iter(links.into_iter().map(|it| ((it.0, it.1), it.2))), sums);
 
         let parts: Vec<_> = rings::feed(job).try_collect().now_or_never().unwrap().unwrap();
