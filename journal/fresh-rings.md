@@ -209,7 +209,7 @@ as its neighbour was merged stayed in the upper forest, and was missing from the
 
 **Ghosts win on ordinary graphs, by a margin that tuning is unlikely to close.** With bounded trees, no shape that we
 compared is more than about twice as slow as a rank of segments, but the top is the limit on many.
-[The plan to ship them](shipping-ghosts.md) replaces segments, and lists what is not known.
+[They have since replaced segments](shipping-ghosts.md).
 
 **Segments could instead take these over one at a time,** in this order. The plan estimates each.
 

@@ -6,7 +6,8 @@ ranked trees, though ordinary days are slower.
 The rings job now keeps accounts in connected groups, and solves the small graph of those. Hostile graphs that stalled
 it for minutes take well under a second. **The price is slower ordinary days:** on 128 machines p50 is 210 to 240 ms,
 where the [ranked trees](fast-rings.md) took 150 to 220, and 4 epochs of 140 missed the target.
-[crates/rings/README.md](../crates/rings/README.md) explains the algorithm. The ranked trees are at commit `2154db2`, in
+[Ghosts](shipping-ghosts.md) have since replaced them. At commit `63785029`, `crates/rings/README.md` explains the
+algorithm. The ranked trees are at commit `2154db2`, in
 `crates/rings/src/labels`.
 
 ## The problem
