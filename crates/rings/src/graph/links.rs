@@ -221,9 +221,8 @@ impl Graph<'_> {
         let room = 1 << it.class();
         lists::remove(&mut self.lists, it.ends[0], room, far);
         it.ends[1] -= 1;
-        if it.ends[1] <= (room / 4).max(2) {
-            let room = if it.ends[1] <= 2 { 2 } else { room / 2 };
-            self.resize(slot, room as usize);
+        if it.ends[1] <= room / 4 {
+            self.resize(slot, room as usize / 2);
         }
     }
 
@@ -231,9 +230,9 @@ impl Graph<'_> {
         let (mut list, old) = (std::mem::take(&mut self.cache.scratch), *self.at(slot));
         list.clear();
         list.resize(room, 0);
-        for far in self.neighbours(slot) {
-            let at = position(&list, far, 0).expect("the list has room");
-            list[at] = far;
+        for (index, far) in self.neighbours(slot).enumerate() {
+            let at = if room > SCANNED { position(&list, far, 0) } else { Some(index) };
+            list[at.expect("the list has room")] = far;
         }
         if old.class() > 0 {
             self.cache.free.give(old.ends[0], old.class());

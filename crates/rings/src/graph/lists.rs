@@ -19,7 +19,13 @@ pub fn start(far: u32, room: usize) -> usize {
 #[inline]
 pub fn position(list: &[u32], far: u32, wanted: u32) -> Option<usize> {
     if list.len() <= SCANNED {
-        return list.iter().position(|&it| it == wanted);
+        // No branch depends on where it is, since that cannot be foreseen.
+        let of_four = |four: &[u32; 4]| (0..4).fold(0, |bits, at| bits | u32::from(four[at] == wanted) << at);
+        let bits = match *list {
+            [a, b] => u32::from(a == wanted) | u32::from(b == wanted) << 1,
+            _ => list.as_chunks().0.iter().rev().fold(0, |bits, four| bits << 4 | of_four(four)),
+        };
+        return (bits != 0).then_some(bits.trailing_zeros() as usize);
     }
     let mut at = start(far, list.len());
     while list[at] != wanted {

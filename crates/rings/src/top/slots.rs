@@ -6,7 +6,7 @@ use tidewater_dataflow::Cells;
 
 use crate::forest::Forest;
 
-const PAGE: u32 = 64;
+const PAGE: u32 = if cfg!(test) { 8 } else { 256 };
 
 /// For each worker, the first slot of each page of its ports, or 0. It follows from the column of pages, which has
 /// each page's first label.

@@ -1,60 +1,51 @@
 //! Tells the labels their rings after each repair, while they are still in the processor's cache. Only the giants'
 //! names and sizes wait for the close.
 //!
-//! The invariant, between repairs: a label has been told its tree as an alias just if that tree is `aliased`, and
-//! otherwise its ring. Nothing here is saved, since at a cut the workers have been told just what the forest holds.
+//! The invariant, between repairs: a label has been told its tree as an alias just if that tree is [`ALIASED`], and
+//! otherwise its ring. Nothing else here is saved, since at a cut the workers have been told just what the forest holds.
 
 use fixedbitset::FixedBitSet;
 
 use super::aliases::Aliases;
 use super::messages::{FromTop, Verdict};
 use super::slots::Labels;
+use crate::fetch::prefetch;
 use crate::forest::{Cursor, Forest, Tier, Tree, Witness};
 use crate::graph::Vertex;
 use crate::look_up::Ring;
 
-#[derive(Default)]
-struct Bits(FixedBitSet);
-
-impl Bits {
-    #[inline]
-    fn has(&self, number: u32) -> bool {
-        self.0.contains(number as usize)
-    }
-
-    /// Returns what the bit was.
-    #[inline]
-    fn put(&mut self, number: u32, is_on: bool) -> bool {
-        let was_on = self.has(number);
-        if was_on != is_on {
-            if self.0.len() <= number as usize {
-                self.0.grow(2 * number as usize + 64);
-            }
-            self.0.toggle(number as usize);
-        }
-        was_on
-    }
-}
+/// A tree at the top has this for its label if it was in a giant when its labels were last told.
+const ALIASED: u32 = 1;
+/// A list keeps room for so many entries from one repair to the next.
+const ROOM: usize = 1 << 16;
 
 /// A set of numbers, in the order in which they came.
 #[derive(Default)]
 struct Changed {
     list: Vec<u32>,
-    bits: Bits,
+    bits: FixedBitSet,
 }
 
 impl Changed {
     /// Returns whether it is new.
     #[inline]
     fn insert(&mut self, number: u32) -> bool {
-        let is_new = !self.bits.put(number, true);
+        if self.bits.len() <= number as usize {
+            self.bits.grow(2 * number as usize + 64);
+        }
+        let is_new = !self.bits.put(number as usize);
         self.list.extend(is_new.then_some(number));
         is_new
     }
 
+    #[inline]
+    fn prefetch(&self, number: u32) {
+        prefetch(self.bits.as_slice(), number as usize / usize::BITS as usize);
+    }
+
     fn clear(&mut self) {
-        self.list.drain(..).for_each(|it| _ = self.bits.put(it, false));
-        self.list.shrink_to(1 << 16);
+        self.list.drain(..).for_each(|it| self.bits.remove(it as usize));
+        self.list.shrink_to(ROOM);
     }
 }
 
@@ -78,12 +69,13 @@ pub struct Verdicts {
     giant: u64,
     step: Step,
     cursor: Cursor,
-    /// What has changed since the labels were last told, in each tier, and the tree that each label was in.
-    slots: [Changed; 2],
-    trees: [Changed; 2],
-    left: Vec<u32>,
-    /// In each tier, the trees that were in giants then, and those that have been in one and changed in this epoch.
-    aliased: [Bits; 2],
+    /// What has changed since the labels were last told, in each tier, with repeats: slots, each with the tree that
+    /// it was in, and trees.
+    slots: [Vec<(u32, u32)>; 2],
+    trees: [Vec<u32>; 2],
+    /// The lower slots among those that have been seen to.
+    seen: Changed,
+    /// In each tier, the trees that have been in a giant and have changed in this epoch.
     unsettled: [Changed; 2],
     aliases: Aliases,
     members: Vec<u32>,
@@ -95,14 +87,12 @@ const UPPER: usize = Tier::Upper as usize;
 impl Witness for Verdicts {
     #[inline]
     fn slot(&mut self, tier: Tier, slot: u32, before: &Vertex) {
-        if self.slots[tier as usize].insert(slot) && tier == Tier::Lower {
-            self.left.push(before.tree);
-        }
+        self.slots[tier as usize].push((slot, before.tree));
     }
 
     #[inline]
     fn tree(&mut self, tier: Tier, tree: u32, _: &Tree) {
-        self.trees[tier as usize].insert(tree);
+        self.trees[tier as usize].push(tree);
     }
 }
 
@@ -113,19 +103,29 @@ fn ring_of(forest: &Forest, tree: u32) -> Option<Ring> {
     (forest.tree(Tier::Lower, tree).size > 0).then(|| forest.tree(tier, whole).ring())
 }
 
+#[inline]
+fn is_aliased(forest: &Forest, tree: u32) -> bool {
+    forest.tree(Tier::Lower, tree).label == ALIASED
+}
+
+/// Returns whether it was.
+#[inline]
+fn set_aliased(forest: &mut Forest, tier: Tier, tree: u32, is_aliased: bool) -> bool {
+    let was_aliased = forest.tree(tier, tree).label == ALIASED;
+    if was_aliased != is_aliased {
+        forest.set_label(tier, tree, ALIASED * u32::from(is_aliased), &mut ());
+    }
+    was_aliased
+}
+
 impl Verdicts {
     /// As they are when the workers know all that the forest holds.
     pub fn of(forest: &Forest, labels: Labels, giant: u64) -> Self {
         let mut it = Self { giant, ..Self::default() };
         let trees = 1..forest.trees(Tier::Lower).len() as u32;
-        let aliases = Vec::from_iter(trees.filter(|&tree| it.giant_of(forest, tree).is_some()));
-        for &alias in &aliases {
-            let (tier, whole) = forest.ring_tree(alias);
-            it.aliased[LOWER].put(alias, true);
-            it.aliased[tier as usize].put(whole, true);
-        }
+        let aliases = Vec::from_iter(trees.filter(|&tree| is_aliased(forest, tree)));
         for (slot, vertex) in (0..).zip(forest.graph().vertices()) {
-            if it.aliased[LOWER].has(vertex.tree) {
+            if is_aliased(forest, vertex.tree) {
                 it.aliases.hold(vertex.tree, labels.worker(slot), 1);
             }
         }
@@ -156,7 +156,7 @@ impl Verdicts {
     /// Returns `None` if the budget was spent first.
     pub fn go_on(
         &mut self,
-        forest: &Forest,
+        forest: &mut Forest,
         labels: Labels,
         budget: &mut usize,
         out: &mut impl FnMut(u16, FromTop),
@@ -166,16 +166,17 @@ impl Verdicts {
             let has_ended = cursor.run(budget, |at| match step {
                 Step::Idle => None,
                 Step::UpperSlots => {
-                    let tree = forest.tree_of_upper(*self.slots[UPPER].list.get(at)?);
-                    Some(1 + usize::from(tree != 0 && self.trees[LOWER].insert(tree)))
+                    let tree = forest.tree_of_upper(self.slots[UPPER].get(at)?.0);
+                    self.trees[LOWER].extend((tree != 0).then_some(tree));
+                    Some(1)
                 }
                 Step::UpperTrees => self.see_to_upper_tree(forest, at),
                 Step::Labels => self.tell_label(forest, labels, at, out),
                 Step::Trees => self.tell_tree(forest, labels, at, out),
                 Step::Gather => {
                     let tree = *self.unsettled[UPPER].list.get(at)?;
-                    let is_giant = self.aliased[UPPER].has(tree);
-                    Some(if is_giant { list(forest, tree, &mut self.unsettled[LOWER]) } else { 1 })
+                    let (is_giant, trees) = (forest.tree(Tier::Upper, tree).label == ALIASED, &mut self.unsettled[LOWER]);
+                    Some(if is_giant { list(forest, tree, |it| _ = trees.insert(it)) } else { 1 })
                 }
                 Step::Count => {
                     let alias = *self.unsettled[LOWER].list.get(at)?;
@@ -204,8 +205,13 @@ impl Verdicts {
             Step::UpperTrees => Step::Labels,
             Step::Labels => Step::Trees,
             Step::Trees => {
-                self.slots.iter_mut().chain(&mut self.trees).for_each(Changed::clear);
-                self.left.clear();
+                for tier in [LOWER, UPPER] {
+                    self.slots[tier].clear();
+                    self.slots[tier].shrink_to(ROOM);
+                    self.trees[tier].clear();
+                    self.trees[tier].shrink_to(ROOM);
+                }
+                self.seen.clear();
                 Step::Idle
             }
             Step::Gather => Step::Count,
@@ -221,16 +227,16 @@ impl Verdicts {
     }
 
     /// Its lower trees have changed with it, unless it was a giant and still is.
-    fn see_to_upper_tree(&mut self, forest: &Forest, at: usize) -> Option<usize> {
-        let tree = *self.trees[UPPER].list.get(at)?;
-        let it = forest.tree(Tier::Upper, tree);
+    fn see_to_upper_tree(&mut self, forest: &mut Forest, at: usize) -> Option<usize> {
+        let tree = *self.trees[UPPER].get(at)?;
+        let it = *forest.tree(Tier::Upper, tree);
         let is_giant = it.size > 0 && it.accounts >= self.giant;
-        let was_giant = self.aliased[UPPER].put(tree, is_giant);
+        let was_giant = set_aliased(forest, Tier::Upper, tree, is_giant);
         if is_giant {
             self.unsettled[UPPER].insert(tree);
         }
         let has_news = it.size > 0 && !(is_giant && was_giant);
-        Some(if has_news { list(forest, tree, &mut self.trees[LOWER]) } else { 1 })
+        Some(if has_news { list(forest, tree, |it| self.trees[LOWER].push(it)) } else { 1 })
     }
 
     /// Counts a label out of the alias that it has left, and tells it of an old one that it has joined.
@@ -242,12 +248,14 @@ impl Verdicts {
         at: usize,
         out: &mut impl FnMut(u16, FromTop),
     ) -> Option<usize> {
-        let slots = &self.slots[LOWER].list;
-        slots.get(at + 16).inspect(|&&it| forest.graph().prefetch_vertex(it));
-        let (slot, old) = (*slots.get(at)?, self.left[at]);
+        if let Some(&(slot, _)) = self.slots[LOWER].get(at + 16) {
+            forest.graph().prefetch_vertex(slot);
+            self.seen.prefetch(slot);
+        }
+        let &(slot, old) = self.slots[LOWER].get(at)?;
         let new = forest.graph().at(slot).tree;
-        let [was_aliased, is_aliased] = [old, new].map(|it| self.aliased[LOWER].has(it));
-        if old == new || !was_aliased && !is_aliased {
+        let [was_aliased, is_aliased] = [old, new].map(|it| is_aliased(forest, it));
+        if !self.seen.insert(slot) || old == new || !was_aliased && !is_aliased {
             return Some(1);
         }
         let (worker, is_in_giant) = (labels.worker(slot), self.giant_of(forest, new).is_some());
@@ -268,12 +276,12 @@ impl Verdicts {
     #[inline]
     fn tell_tree(
         &mut self,
-        forest: &Forest,
+        forest: &mut Forest,
         labels: Labels,
         at: usize,
         out: &mut impl FnMut(u16, FromTop),
     ) -> Option<usize> {
-        let ahead = |by: usize| self.trees[LOWER].list.get(at + by).copied();
+        let ahead = |by: usize| self.trees[LOWER].get(at + by).copied();
         let root =
             |tree| Some(forest.tree(Tier::Lower, tree)).filter(|it| it.size > 0).map(|it| it.root);
         ahead(15).inspect(|&it| forest.prefetch_tree(Tier::Lower, it));
@@ -282,7 +290,7 @@ impl Verdicts {
         let tree = ahead(0)?;
         let ring = ring_of(forest, tree);
         let is_giant = ring.is_some_and(|it| it.size >= self.giant);
-        let was_giant = self.aliased[LOWER].put(tree, is_giant);
+        let was_giant = set_aliased(forest, Tier::Lower, tree, is_giant);
         if is_giant || was_giant {
             self.unsettled[LOWER].insert(tree);
             // A ring is settled as a whole, so that all its aliases agree on what it continues.
@@ -317,10 +325,10 @@ impl Verdicts {
     }
 }
 
-/// Adds an upper tree's lower trees to a set, and returns the cost.
-fn list(forest: &Forest, tree: u32, trees: &mut Changed) -> usize {
+/// Lists an upper tree's lower trees, and returns the cost.
+fn list(forest: &Forest, tree: u32, each: impl FnMut(u32)) -> usize {
     let mut slots = Vec::new();
     forest.walk(Tier::Upper, tree, &mut slots);
-    slots.iter().for_each(|&it| _ = trees.insert(forest.tree_of_upper(it)));
+    slots.iter().map(|&it| forest.tree_of_upper(it)).for_each(each);
     slots.len()
 }

@@ -126,7 +126,7 @@ impl<'a> Top<'a> {
 
     fn tell(&mut self, budget: &mut usize, out: &mut impl FnMut(u16, FromTop)) -> Option<()> {
         let labels = Labels { pages: &self.pages, workers: self.saved.workers };
-        self.cache.verdicts.go_on(&self.forest, labels, budget, out)
+        self.cache.verdicts.go_on(&mut self.forest, labels, budget, out)
     }
 
     fn repair(&mut self, budget: &mut usize) -> Option<()> {
