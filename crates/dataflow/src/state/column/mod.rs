@@ -13,6 +13,7 @@
 mod array;
 mod contents;
 mod item;
+mod log;
 mod pages;
 mod saving;
 mod span;

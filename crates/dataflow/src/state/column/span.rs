@@ -7,8 +7,8 @@ use bytemuck::Pod;
 use tidewater_progress::{Epoch, SegmentSet};
 
 use super::array::Array;
+use super::log::Log;
 use super::pages::segment_of;
-use crate::state::blocks::Blocks;
 
 pub(super) struct Span<T: Pod> {
     /// The cut. With none, nothing is noted.
@@ -17,7 +17,7 @@ pub(super) struct Span<T: Pod> {
     pub len: usize,
     bits: Array<u64>,
     /// By segment, so that a save finds the part that it needs. It is empty if there is no log.
-    log: Vec<Blocks<Old<T>>>,
+    log: Vec<Log<Old<T>>>,
     logged: usize,
 }
 
@@ -32,7 +32,7 @@ impl<T: Pod> Span<T> {
     pub fn new(since: Option<Epoch>, len: usize) -> Self {
         let mut span = Self { since, len, bits: Array::zeros(0), log: Vec::new(), logged: 0 };
         if since.is_some() && len > 0 {
-            span.log.resize_with(SegmentSet::COUNT, Blocks::new);
+            span.log.resize_with(SegmentSet::COUNT, Log::new);
             span.bits.grow_to(len.div_ceil(64));
             if !len.is_multiple_of(64) {
                 span.bits[len / 64] = u64::MAX << (len % 64);
@@ -93,7 +93,7 @@ impl<T: Pod> Span<T> {
         array.truncate(self.len);
         self.log
             .iter()
-            .flat_map(Blocks::iter)
+            .flat_map(Log::iter)
             .for_each(|old| array[old.index as usize] = old.value);
     }
 
