@@ -1,4 +1,4 @@
-//! Asks for memory ahead of its use, since most of the job's time is cache misses.
+//! Keeps the processor from waiting, since most of the job's time is cache misses and branches that it did not foresee.
 
 /// What so many messages need is fetched together.
 pub const GROUP: usize = 32;
@@ -7,4 +7,12 @@ pub const GROUP: usize = 32;
 #[inline(always)]
 pub fn prefetch<T>(list: &[T], at: usize) {
     branches::prefetch_read_data::<T, 0>(list.as_ptr().wrapping_add(at));
+}
+
+/// Appends a value if it is wanted, with no branch that the processor would have to foresee.
+#[inline(always)]
+pub fn push_if<T: Copy>(list: &mut Vec<T>, is_wanted: bool, value: T) {
+    let len = list.len();
+    list.push(value);
+    list.truncate(len + usize::from(is_wanted));
 }

@@ -12,7 +12,7 @@ use super::least::Smallest;
 use super::tree::{Bounds, Totals, Tree};
 use super::witness::{Tier, Witness};
 use crate::change::mix;
-use crate::fetch::prefetch;
+use crate::fetch::{prefetch, push_if};
 use crate::graph::{Graph, SavedGraph, Vertex};
 
 /// A tree with one in so many of all vertices is found sooner by a scan than by a walk.
@@ -179,29 +179,19 @@ impl Level<'_> {
     /// Adds to a link's sum, and returns what that was.
     #[inline]
     pub fn add(&mut self, a: u32, b: u32, delta: i64) -> i64 {
-        let old = self.graph.sum(a, b);
-        let new = old + delta;
-        let was_linked = [a, b].map(|it| self.graph.at(it).is_linked());
-        self.graph.set_sum(a, b, old, new);
-        let (trees, work) = ([a, b].map(|it| self.graph.at(it).tree), &mut *self.work);
-        let is_seam = trees[0] != trees[1] && !trees.contains(&0);
-        if old <= 0 && new > 0 {
-            for (end, slot) in [a, b].into_iter().enumerate() {
-                if trees[end] == 0 && !was_linked[end] {
-                    work.lost.push((slot, 0));
-                }
-            }
-            if is_seam {
-                work.bridges.push((a, b));
-                work.seams.push((trees[0], trees[1], 1));
-            }
-        } else if old > 0 && new <= 0 {
-            work.seams.extend(is_seam.then_some((trees[0], trees[1], -1)));
-            for (near, far) in [(a, b), (b, a)] {
-                if self.graph.at(near).parent == far || !self.graph.at(near).is_linked() {
-                    work.orphans.push(near);
-                }
-            }
+        let old = self.graph.add(a, b, delta);
+        let (of_a, of_b, work) = (self.graph.at(a), self.graph.at(b), &mut *self.work);
+        let is_seam = (of_a.tree != of_b.tree) & (of_a.tree != 0) & (of_b.tree != 0);
+        if old <= 0 && old + delta > 0 {
+            // One that was linked already is in a tree, or is listed.
+            push_if(&mut work.lost, (of_a.tree == 0) & (of_a.degree() == 1), (a, 0));
+            push_if(&mut work.lost, (of_b.tree == 0) & (of_b.degree() == 1), (b, 0));
+            push_if(&mut work.bridges, is_seam, (a, b));
+            push_if(&mut work.seams, is_seam, (of_a.tree, of_b.tree, 1));
+        } else if old > 0 && old + delta <= 0 {
+            push_if(&mut work.seams, is_seam, (of_a.tree, of_b.tree, -1));
+            push_if(&mut work.orphans, (of_a.parent == b) | !of_a.is_linked(), a);
+            push_if(&mut work.orphans, (of_b.parent == a) | !of_b.is_linked(), b);
         }
         old
     }
@@ -231,7 +221,7 @@ impl Level<'_> {
             self.work.moved.push(slot);
         }
         if old.tree == 0 {
-            self.work.lost.extend((new.is_linked() && !old.is_linked()).then_some((slot, 0)));
+            push_if(&mut self.work.lost, new.is_linked() & !old.is_linked(), (slot, 0));
             return;
         }
         let after = self.totals_of(slot);
@@ -244,7 +234,7 @@ impl Level<'_> {
         if before.least != after.least {
             self.note_member(slot, old.tree);
         }
-        self.work.orphans.extend((!new.is_linked()).then_some(slot));
+        push_if(&mut self.work.orphans, !new.is_linked(), slot);
     }
 
     /// Lets a tree change, and lists it for the next repair.
@@ -354,7 +344,10 @@ impl Level<'_> {
             done += 1;
             members.get(done + 8).inspect(|&&it| graph.prefetch_list(it, 0));
             members.get(done + 4).inspect(|&&it| graph.prefetch_neighbours(it));
-            members.extend(graph.neighbours(slot).filter(|&it| graph.at(it).parent == slot));
+            graph
+                .list(slot)
+                .iter()
+                .for_each(|&it| push_if(members, graph.at(it).parent == slot, it));
         }
     }
 }

@@ -9,6 +9,7 @@ use super::budget::Cursor;
 use super::level::Level;
 use super::tree::Tree;
 use super::witness::Witness;
+use crate::fetch::push_if;
 use crate::graph::Vertex;
 
 /// A vertex of this degree takes a rank this far above its parent's, so that other neighbours can replace that parent.
@@ -150,31 +151,28 @@ impl<W: Witness> Mender<'_, '_, W> {
         for (index, &far) in list.iter().enumerate() {
             list.get(index + 16).inspect(|&&it| graph.prefetch_vertex(it));
             let other = graph.at(far);
-            if other.tree == it.tree && other.rank < it.rank {
+            if (other.tree == it.tree) & (other.rank < it.rank) {
                 work.orphans.truncate(orphans);
                 work.seams.truncate(seams);
                 if it.parent != far {
                     level.graph.at_mut(slot).parent = far;
                 }
                 return Some(2 + index);
-            } else if other.parent == slot {
-                work.orphans.push(far);
-            } else if other.tree != 0 && other.tree != it.tree {
-                work.seams.push((it.tree, other.tree, -1));
             }
+            push_if(&mut work.orphans, other.parent == slot, far);
+            let is_seam = (other.tree != 0) & (other.tree != it.tree);
+            push_if(&mut work.seams, is_seam, (it.tree, other.tree, -1));
         }
         let (cost, totals, heavy) = (2 + list.len(), level.totals_of(slot), level.bounds.heavy());
         let tree = level.touch(it.tree, self.witness);
         tree.subtract(totals);
         (tree.size, tree.shared) = (tree.size - 1, tree.shared - u32::from(it.is_shared()));
-        if it.is_linked() {
-            left_heavy.extend((tree.size >= heavy).then_some((slot, it.tree)));
-            level.work.lost.push((slot, it.tree));
-        }
+        push_if(left_heavy, it.is_linked() & (tree.size >= heavy), (slot, it.tree));
+        push_if(&mut level.work.lost, it.is_linked(), (slot, it.tree));
         self.witness.slot(level.tier, slot, &it);
         let lost = level.graph.at_mut(slot);
         (lost.tree, lost.parent, lost.rank) = (0, 0, it.tree);
-        level.work.moved.extend(it.is_shared().then_some(slot));
+        push_if(&mut level.work.moved, it.is_shared(), slot);
         Some(cost)
     }
 
@@ -187,16 +185,21 @@ impl<W: Witness> Mender<'_, '_, W> {
         ahead(15).inspect(|&it| graph.prefetch_list(it, 0));
         ahead(10).inspect(|&it| graph.prefetch_neighbours(it));
         if let Some(it) = ahead(5) {
-            graph.neighbours(it).take(4).for_each(|it| level.prefetch_tree_of(it));
+            graph.list(it).iter().take(4).for_each(|&it| level.prefetch_tree_of(it));
         }
         if graph.at(slot).tree != 0 {
             return Some(1);
         }
         let cost = 2 + graph.at(slot).degree() as usize;
-        let placed = graph.neighbours(slot).filter(|&it| graph.at(it).tree != 0);
-        let placed = placed.filter(|&it| self.takes(graph.at(it).tree, slot, over));
-        let parent = placed.min_by_key(|&it| (graph.at(it).tree != old, graph.at(it).rank));
-        if let Some(parent) = parent {
+        let mut best = (u64::MAX, 0);
+        for &far in graph.list(slot) {
+            let it = graph.at(far);
+            let order = u64::from(it.tree != old) << 32 | u64::from(it.rank);
+            if (it.tree != 0) & (order < best.0) && self.takes(it.tree, slot, over) {
+                best = (order, far);
+            }
+        }
+        if let parent @ 1.. = best.1 {
             self.place(slot, parent, graph.at(parent).tree);
         }
         Some(cost)
@@ -235,7 +238,7 @@ impl<W: Witness> Mender<'_, '_, W> {
         let it = level.graph.at_mut(slot);
         (it.tree, it.parent, it.rank) = (tree, parent, rank);
         level.work.placed += 1;
-        level.work.moved.extend(old.is_shared().then_some(slot));
+        push_if(&mut level.work.moved, old.is_shared(), slot);
         // A leaf's only neighbour is its parent.
         if old.degree() > u32::from(parent != 0) {
             it.set(Vertex::QUEUED, old.tree == 0);

@@ -158,29 +158,10 @@ impl<'a> Forest<'a> {
         self.level(tier).prefetch_tree(tree);
     }
 
-    /// Fetches the lower vertices of links that will change. A pair whose second is 0 will be weighed.
     #[inline]
-    pub fn prefetch_to_change(&self, pairs: &[[u32; 2]]) {
-        for &[a, b] in pairs {
-            self.lower.graph.prefetch_to_write(a);
-            match b {
-                0 => self.lower.weights.prefetch_to_write(a),
-                _ => self.lower.graph.prefetch_to_write(b),
-            }
-        }
-    }
-
-    /// Fetches what else the changes will write, once those vertices have come.
-    #[inline]
-    pub fn prefetch_surroundings(&self, pairs: &[[u32; 2]]) {
-        for &[a, b] in pairs {
-            if b == 0 {
-                self.lower.prefetch_tree_of(a);
-            } else {
-                self.lower.graph.prefetch_list(a, b);
-                self.lower.graph.prefetch_list(b, a);
-            }
-        }
+    pub fn prefetch_to_weigh(&self, slot: u32) {
+        self.lower.graph.prefetch_to_write(slot);
+        self.lower.weights.prefetch_to_write(slot);
     }
 
     /// Replaces `members` with a tree's vertices.

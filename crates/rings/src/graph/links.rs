@@ -5,10 +5,10 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_dataflow::{Cells, Column, Scope};
 
-use super::lists::{self, FreeLists, SCANNED, position, start};
+use super::lists::{self, FreeLists, SCANNED};
 use super::sums::{Row, Sums};
 use super::vertex::Vertex;
-use crate::fetch::prefetch;
+use crate::fetch::{prefetch, push_if};
 
 #[derive(Clone)]
 pub struct SavedGraph {
@@ -90,13 +90,35 @@ impl Graph<'_> {
         self.vertices.at_mut(slot)
     }
 
-    /// A vertex's neighbours, among zeros.
+    /// A vertex's neighbours, among zeros if they are many.
     #[inline]
     pub fn list(&self, slot: u32) -> &[u32] {
         let it = self.at(slot);
         match it.class() {
-            0 => &it.ends,
-            class => &self.lists[it.ends[0] as usize..][..1 << class],
+            0 => &it.ends[..it.degree() as usize],
+            ..=SCANNED => &self.lists[it.ends[0] as usize..][..it.ends[1] as usize],
+            _ => self.room(it),
+        }
+    }
+
+    /// All the room of a list in the column.
+    #[inline]
+    fn room(&self, it: &Vertex) -> &[u32] {
+        &self.lists[it.ends[0] as usize..][..1 << it.class()]
+    }
+
+    /// Where a vertex's list has `far`.
+    #[inline(always)]
+    fn find(&self, it: &Vertex, far: u32) -> Option<u32> {
+        match it.class() {
+            0 => {
+                ((it.ends[0] == far) | (it.ends[1] == far)).then_some(u32::from(it.ends[0] != far))
+            }
+            ..=SCANNED => Some(lists::scan(self.room(it), far)).filter(|&at| at < it.ends[1]),
+            class => {
+                let table = self.room(it);
+                Some(lists::probe(table, far, class)).filter(|&at| table[at as usize] != 0)
+            }
         }
     }
 
@@ -127,11 +149,8 @@ impl Graph<'_> {
     #[inline]
     pub fn prefetch_list(&self, slot: u32, far: u32) {
         let it = self.at(slot);
-        if it.class() > 0 {
-            let room = 1 << it.class();
-            let offset = if room > SCANNED { start(far, room) } else { 0 };
-            self.lists.prefetch_to_write(it.ends[0] + offset as u32);
-        }
+        let offset = lists::start(far, it.class().max(1)) * u32::from(it.class() > SCANNED);
+        self.lists.prefetch_to_write((it.ends[0] + offset) * u32::from(it.class() > 0));
     }
 
     #[inline]
@@ -143,7 +162,7 @@ impl Graph<'_> {
     #[inline]
     pub fn has_link(&self, a: u32, b: u32) -> bool {
         let (near, far) = if self.at(a).class() <= self.at(b).class() { (a, b) } else { (b, a) };
-        position(self.list(near), far, far).is_some()
+        self.find(self.at(near), far).is_some()
     }
 
     #[inline]
@@ -163,22 +182,35 @@ impl Graph<'_> {
         may_repeat.then(|| self.cache.sums.get(&self.sums, a, b)).flatten().unwrap_or(1)
     }
 
-    /// Changes a link's sum, which is `old`.
-    #[inline]
-    pub fn set_sum(&mut self, a: u32, b: u32, old: i64, new: i64) {
-        debug_assert!(a != b && a != 0 && b != 0 && old == self.sum(a, b));
-        if !matches!((old, new), (0 | 1, 0 | 1)) {
+    /// Adds to a link's sum, and returns what that was.
+    #[inline(always)]
+    pub fn add(&mut self, a: u32, b: u32, delta: i64) -> i64 {
+        debug_assert!(a != b && a != 0 && b != 0);
+        let is_shorter = self.at(a).class() <= self.at(b).class();
+        let (near, far) = std::hint::select_unpredictable(is_shorter, (a, b), (b, a));
+        let place = self.find(self.at(near), far);
+        let has_row = self.at(a).may_share_row(self.at(b));
+        let row = if has_row { self.cache.sums.get(&self.sums, a, b) } else { None };
+        let old = row.unwrap_or(place.is_some().into());
+        let new = old + delta;
+        if (old | new) as u64 > 1 {
             self.set_row(a, b, old, new);
         }
-        for (near, far) in [(a, b), (b, a)] {
-            match (old > 0, new > 0) {
-                (false, true) => self.add_end(near, far),
-                (true, false) => self.remove_end(near, far),
-                _ => {}
+        match (place, new > 0) {
+            (None, true) => {
+                self.add_end(near, far);
+                self.add_end(far, near);
             }
+            (Some(place), false) => {
+                self.remove_end(near, place);
+                self.remove_end(far, self.find(self.at(far), near).expect("the link is live"));
+            }
+            _ => {}
         }
+        old
     }
 
+    #[inline(never)]
     fn set_row(&mut self, a: u32, b: u32, old: i64, new: i64) {
         self.cache.sums.set(&mut self.sums, a, b, old, new);
         for slot in [a, b] {
@@ -195,67 +227,76 @@ impl Graph<'_> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     fn add_end(&mut self, slot: u32, far: u32) {
-        let room = self.list(slot).len();
-        if self.at(slot).degree() as usize == if room > SCANNED { room / 4 * 3 } else { room } {
-            self.resize(slot, 2 * room);
-        }
-        let at = position(self.list(slot), far, 0).expect("the list has room");
         let it = self.vertices.at_mut(slot);
-        if it.class() == 0 {
-            it.ends[at] = far;
-        } else {
-            *self.lists.at_mut(it.ends[0] + at as u32) = far;
-            it.ends[1] += 1;
+        match (it.class(), it.ends) {
+            (0, [first, 0]) => it.ends = [far, first],
+            (class @ 1..=SCANNED, [first, degree]) if degree < 1 << class => {
+                *self.lists.at_mut(first + degree) = far;
+                it.ends[1] += 1;
+            }
+            (class, [first, degree]) if class > SCANNED && degree < 3 << (class - 2) => {
+                it.ends[1] += 1;
+                let at = lists::probe(&self.lists[first as usize..][..1 << class], far, class);
+                *self.lists.at_mut(first + at) = far;
+            }
+            (class, _) => self.resize(slot, class.max(1) + 1, Some(far)),
         }
     }
 
-    #[inline]
-    fn remove_end(&mut self, slot: u32, far: u32) {
+    #[inline(always)]
+    fn remove_end(&mut self, slot: u32, place: u32) {
         let it = self.vertices.at_mut(slot);
-        if it.class() == 0 {
-            it.ends[usize::from(it.ends[0] != far)] = 0;
+        let (class, [first, degree]) = (it.class(), it.ends);
+        if class == 0 {
+            it.ends = [it.ends[usize::from(place == 0)], 0];
             return;
         }
-        let room = 1 << it.class();
-        lists::remove(&mut self.lists, it.ends[0], room, far);
         it.ends[1] -= 1;
-        if it.ends[1] <= room / 4 {
-            self.resize(slot, room as usize / 2);
+        if class > SCANNED {
+            lists::vacate(&mut self.lists, first, class, place);
+        } else if place + 1 < degree {
+            *self.lists.at_mut(first + place) = self.lists[(first + degree - 1) as usize];
+        }
+        if degree - 1 <= 1 << (class - 2) {
+            self.resize(slot, class - 1, None);
         }
     }
 
-    fn resize(&mut self, slot: u32, room: usize) {
+    /// Gives a vertex a list with room for `1 << class`, and perhaps one more neighbour.
+    #[inline(never)]
+    fn resize(&mut self, slot: u32, class: u8, more: Option<u32>) {
         let (mut list, old) = (std::mem::take(&mut self.cache.scratch), *self.at(slot));
         list.clear();
-        list.resize(room, 0);
-        for (index, far) in self.neighbours(slot).enumerate() {
-            let at = if room > SCANNED { position(&list, far, 0) } else { Some(index) };
-            list[at.expect("the list has room")] = far;
+        if class > SCANNED {
+            list.resize(1 << class, 0);
+            for far in self.neighbours(slot).chain(more) {
+                let at = lists::probe(&list, far, class);
+                list[at as usize] = far;
+            }
+        } else {
+            self.list(slot).iter().for_each(|&far| push_if(&mut list, far != 0, far));
+            push_if(&mut list, more.is_some(), more.unwrap_or(0));
         }
         if old.class() > 0 {
             self.cache.free.give(old.ends[0], old.class());
         }
-        if let [a, b] = list[..] {
-            self.at_mut(slot).set_list(0, [a, b]);
+        if class == 1 {
+            self.at_mut(slot).set_list(0, [list[0], 0]);
         } else {
-            let first = self.store(&list);
-            self.at_mut(slot).set_list(room.ilog2() as u8, [first, old.degree()]);
+            let ends = [self.store(&list, class), old.degree() + u32::from(more.is_some())];
+            self.at_mut(slot).set_list(class, ends);
         }
         self.cache.scratch = list;
     }
 
-    fn store(&mut self, list: &[u32]) -> u32 {
-        let class = list.len().ilog2() as u8;
-        self.cache.free.upcoming(class).inspect(|&it| prefetch(&self.lists, it as usize));
-        let Some(first) = self.cache.free.take(class) else {
-            let first = self.lists.len() as u32;
-            list.iter().for_each(|&far| _ = self.lists.push(far));
-            return first;
-        };
+    fn store(&mut self, list: &[u32], class: u8) -> u32 {
+        self.cache.free.upcoming(class).inspect(|&it| self.lists.prefetch_to_write(it));
+        let first =
+            self.cache.free.take(class).unwrap_or_else(|| self.lists.push_zeros(1 << class));
         for (at, &far) in (first..).zip(list) {
-            if self.lists[at as usize] != far {
+            if class <= SCANNED || self.lists[at as usize] != far {
                 *self.lists.at_mut(at) = far;
             }
         }

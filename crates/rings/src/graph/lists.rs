@@ -1,55 +1,56 @@
-//! Lists of neighbours, in one column. A list's room is a power of two, and its unused places are 0.
+//! Lists of neighbours, in one column. A list's room is a power of two.
+//!
+//! A short list has its neighbours first, and anything after them. A long one is a hash table, whose unused places are 0.
 
 use tidewater_dataflow::Cells;
 
 use super::vertex::Vertex;
 
-/// Lists with more room than this are hash tables.
-pub const SCANNED: usize = 32;
+/// Lists of a higher class than this are hash tables.
+pub const SCANNED: u8 = 5;
 /// The class of the shortest list in the column. A vertex holds two neighbours itself.
 const SHORTEST: u8 = 2;
 
-/// Where the search for `far` starts in a hash table with so much room.
+/// Where the search for `far` starts in a hash table of this class.
 #[inline]
-pub fn start(far: u32, room: usize) -> usize {
-    (far.wrapping_mul(0x9E37_79B9) as usize * room) >> 32
+pub fn start(far: u32, class: u8) -> u32 {
+    far.wrapping_mul(0x9E37_79B9) >> (32 - class)
 }
 
-/// Where the list has `wanted`, which is `far`, or 0 to find room for it.
+/// Where a short list has `far`, or else a place beyond its neighbours.
 #[inline]
-pub fn position(list: &[u32], far: u32, wanted: u32) -> Option<usize> {
-    if list.len() <= SCANNED {
-        // No branch depends on where it is, since that cannot be foreseen.
-        let of_four = |four: &[u32; 4]| (0..4).fold(0, |bits, at| bits | u32::from(four[at] == wanted) << at);
-        let bits = match *list {
-            [a, b] => u32::from(a == wanted) | u32::from(b == wanted) << 1,
-            _ => list.as_chunks().0.iter().rev().fold(0, |bits, four| bits << 4 | of_four(four)),
-        };
-        return (bits != 0).then_some(bits.trailing_zeros() as usize);
+pub fn scan(room: &[u32], far: u32) -> u32 {
+    // No branch depends on where it is, since that cannot be foreseen.
+    let bits = |four: &[u32; 4]| (0..4).fold(0, |bits, at| bits | u32::from(four[at] == far) << at);
+    match room.as_chunks().0 {
+        [four] => bits(four),
+        fours => fours.iter().rev().fold(0, |later, four| later << 4 | bits(four)),
     }
-    let mut at = start(far, list.len());
-    while list[at] != wanted {
-        (list[at] != 0).then_some(())?;
-        at = (at + 1) & (list.len() - 1);
-    }
-    Some(at)
+    .trailing_zeros()
 }
 
-/// Takes `far` out of the list at `first`.
+/// Where a hash table has `far`, or else the unused place that it would take.
 #[inline]
-pub fn remove(lists: &mut Cells<u32>, first: u32, room: u32, far: u32) {
-    let list = &lists[first as usize..][..room as usize];
-    let mut hole = position(list, far, far).expect("the link is live") as u32;
-    if room as usize > SCANNED {
-        let behind = |at: u32, from: u32| at.wrapping_sub(from) & (room - 1);
-        let mut at = (hole + 1) & (room - 1);
-        while let other @ 1.. = lists[(first + at) as usize] {
-            if behind(at, start(other, room as usize) as u32) >= behind(at, hole) {
-                *lists.at_mut(first + hole) = other;
-                hole = at;
-            }
-            at = (at + 1) & (room - 1);
+pub fn probe(table: &[u32], far: u32, class: u8) -> u32 {
+    let mut at = start(far, class) as usize;
+    while (table[at] != far) & (table[at] != 0) {
+        at = (at + 1) & (table.len() - 1);
+    }
+    at as u32
+}
+
+/// Empties a place in the hash table at `first`.
+#[inline]
+pub fn vacate(lists: &mut Cells<u32>, first: u32, class: u8, mut hole: u32) {
+    let mask = (1 << class) - 1;
+    let behind = |at: u32, from: u32| at.wrapping_sub(from) & mask;
+    let mut at = (hole + 1) & mask;
+    while let other @ 1.. = lists[(first + at) as usize] {
+        if behind(at, start(other, class)) >= behind(at, hole) {
+            *lists.at_mut(first + hole) = other;
+            hole = at;
         }
+        at = (at + 1) & mask;
     }
     *lists.at_mut(first + hole) = 0;
 }

@@ -15,7 +15,7 @@ pub struct Vertex {
     /// A ghost's home, or else how many ghosts the account has in trees.
     peers: u16,
     flags: u8,
-    /// If `class` is 0, `ends` are its neighbours. Otherwise they are the start of a list with room for `1 << class`,
+    /// If `class` is 0, `ends` are its neighbours, and then zeros. Otherwise they are the start of a list with room for `1 << class`,
     /// and the degree. The two high bits belong to the graph's sums.
     shape: u8,
     pub(super) ends: [u32; 2],
@@ -96,14 +96,14 @@ impl Vertex {
     /// How many live links it has.
     #[inline]
     pub fn degree(&self) -> u32 {
-        let inline = || u32::from(self.ends[0] != 0) + u32::from(self.ends[1] != 0);
-        if self.class() == 0 { inline() } else { self.ends[1] }
+        let inline = u32::from(self.ends[0] != 0) + u32::from(self.ends[1] != 0);
+        std::hint::select_unpredictable(self.class() == 0, inline, self.ends[1])
     }
 
     /// Whether it belongs in a tree.
     #[inline]
     pub fn is_linked(&self) -> bool {
-        self.degree() > 0 || self.ghosts() > 0 || self.is(Self::PINNED)
+        (self.degree() > 0) | (self.ghosts() > 0) | self.is(Self::PINNED)
     }
 
     /// Whether it has a link whose sum is not zero.
@@ -121,6 +121,12 @@ impl Vertex {
     #[inline]
     pub(super) fn may_repeat(&self) -> bool {
         self.shape & Self::REPEATS != 0
+    }
+
+    /// Whether the sum of a link between the two may be other than 0 and 1.
+    #[inline]
+    pub(super) fn may_share_row(&self, other: &Self) -> bool {
+        self.shape & other.shape & (Self::REPEATS | Self::OWES) != 0
     }
 
     pub(super) fn set_owes(&mut self, owes: bool) {

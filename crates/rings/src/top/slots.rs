@@ -8,47 +8,52 @@ use crate::forest::Forest;
 
 const PAGE: u32 = if cfg!(test) { 8 } else { 256 };
 
-/// For each worker, the first slot of each page of its ports, or 0. It follows from the column of pages, which has
-/// each page's first label.
+/// The first slot of each page of each worker's ports, or 0. It follows from the column of pages, which has each
+/// page's first label.
 #[derive(Default)]
-pub struct Slots(Vec<Vec<u32>>);
+pub struct Slots {
+    workers: u32,
+    firsts: Vec<u32>,
+}
 
 impl Slots {
     pub fn of(pages: &[u32], workers: u32) -> Self {
-        let mut slots = Self(vec![Vec::new(); workers as usize]);
-        (0..).zip(pages).for_each(|(page, &label)| *slots.first_mut(label) = 1 + page * PAGE);
+        let mut slots = Self { workers, firsts: Vec::new() };
+        (0..).zip(pages).for_each(|(page, &label)| slots.set_first(label, 1 + page * PAGE));
         slots
     }
 
-    #[inline]
+    /// A label's place in `firsts`, and in its page.
+    #[inline(always)]
     fn split(&self, label: u32) -> (usize, u32) {
-        let workers = self.0.len() as u32;
-        ((label % workers) as usize, label / workers)
+        let (port, worker) = (label / self.workers, label % self.workers);
+        ((port / PAGE * self.workers + worker) as usize, port % PAGE)
     }
 
-    fn first_mut(&mut self, label: u32) -> &mut u32 {
-        let (worker, port) = self.split(label);
-        let (firsts, page) = (&mut self.0[worker], (port / PAGE) as usize);
-        firsts.resize(firsts.len().max(page + 1), 0);
-        &mut firsts[page]
+    fn set_first(&mut self, label: u32, first: u32) {
+        let place = self.split(label).0;
+        self.firsts.resize(self.firsts.len().max(place + 1), 0);
+        self.firsts[place] = first;
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get(&self, label: u32) -> Option<u32> {
-        let (worker, port) = self.split(label);
-        let first = *self.0[worker].get((port / PAGE) as usize)?;
-        (first != 0).then_some(first + port % PAGE)
+        let (place, offset) = self.split(label);
+        self.firsts.get(place).filter(|&&it| it != 0).map(|first| first + offset)
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn get_or_add(&mut self, label: u32, pages: &mut Cells<u32>, forest: &mut Forest) -> u32 {
-        self.get(label).unwrap_or_else(|| {
-            let offset = self.split(label).1 % PAGE;
-            let first = 1 + pages.push(label - offset * self.0.len() as u32) * PAGE;
-            (0..PAGE).for_each(|_| _ = forest.push_weighed());
-            *self.first_mut(label) = first;
-            first + offset
-        })
+        self.get(label).unwrap_or_else(|| self.add(label, pages, forest))
+    }
+
+    #[cold]
+    fn add(&mut self, label: u32, pages: &mut Cells<u32>, forest: &mut Forest) -> u32 {
+        let offset = self.split(label).1;
+        let first = 1 + pages.push(label - offset * self.workers) * PAGE;
+        (0..PAGE).for_each(|_| _ = forest.push_weighed());
+        self.set_first(label, first);
+        first + offset
     }
 }
 

@@ -175,7 +175,10 @@ impl Verdicts {
                 Step::Trees => self.tell_tree(forest, labels, at, out),
                 Step::Gather => {
                     let tree = *self.unsettled[UPPER].list.get(at)?;
-                    let (is_giant, trees) = (forest.tree(Tier::Upper, tree).label == ALIASED, &mut self.unsettled[LOWER]);
+                    let (is_giant, trees) = (
+                        forest.tree(Tier::Upper, tree).label == ALIASED,
+                        &mut self.unsettled[LOWER],
+                    );
                     Some(if is_giant { list(forest, tree, |it| _ = trees.insert(it)) } else { 1 })
                 }
                 Step::Count => {

@@ -122,6 +122,12 @@ impl<T: Pod> Cells<'_, T> {
     }
 }
 
+impl<T: Pod> Drop for Cells<'_, T> {
+    fn drop(&mut self) {
+        self.0.open.file();
+    }
+}
+
 impl<T: Pod> Deref for Cells<'_, T> {
     type Target = [T];
 

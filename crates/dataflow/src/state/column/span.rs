@@ -10,6 +10,9 @@ use super::array::Array;
 use super::log::Log;
 use super::pages::segment_of;
 
+/// So many old values go to the log together.
+const RECENT: usize = 64;
+
 pub(super) struct Span<T: Pod> {
     /// The cut. With none, nothing is noted.
     pub since: Option<Epoch>,
@@ -19,6 +22,9 @@ pub(super) struct Span<T: Pod> {
     /// By segment, so that a save finds the part that it needs. It is empty if there is no log.
     log: Vec<Log<Old<T>>>,
     logged: usize,
+    /// While the column is locked, the first `unfiled` of these have yet to go to the log.
+    recent: Vec<Old<T>>,
+    unfiled: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -30,9 +36,11 @@ pub(super) struct Old<T: Pod> {
 
 impl<T: Pod> Span<T> {
     pub fn new(since: Option<Epoch>, len: usize) -> Self {
-        let mut span = Self { since, len, bits: Array::zeros(0), log: Vec::new(), logged: 0 };
+        let (log, logged, recent, unfiled) = Default::default();
+        let mut span = Self { since, len, bits: Array::zeros(0), log, logged, recent, unfiled };
         if since.is_some() && len > 0 {
             span.log.resize_with(SegmentSet::COUNT, Log::new);
+            span.recent.resize(RECENT, Old { index: 0, value: T::zeroed() });
             span.bits.grow_to(len.div_ceil(64));
             if !len.is_multiple_of(64) {
                 span.bits[len / 64] = u64::MAX << (len % 64);
@@ -41,21 +49,26 @@ impl<T: Pod> Span<T> {
         span
     }
 
+    /// No branch asks whether it is the element's first change, since the processor could not foresee that.
     #[inline]
-    pub fn before_change(&mut self, index: u32, element: &T) {
-        if let Some(word) = self.bits.get_mut(index as usize / 64)
-            && *word & 1 << (index % 64) == 0
-        {
-            *word |= 1 << (index % 64);
-            self.keep(index, element);
+    pub fn before_change(&mut self, index: u32, &value: &T) {
+        let Some(word) = self.bits.get_mut(index as usize / 64) else { return };
+        let is_first = !*word >> (index % 64) & 1;
+        *word |= 1 << (index % 64);
+        self.recent[self.unfiled] = Old { index, value };
+        self.unfiled += is_first as usize;
+        if self.unfiled == RECENT {
+            self.file();
         }
     }
 
+    /// Must come before the column is unlocked.
     #[inline(never)]
-    fn keep(&mut self, index: u32, &value: &T) {
-        if let Some(log) = self.log.get_mut(segment_of(index as usize)) {
-            log.push(Old { index, value });
-            self.logged += 1;
+    pub fn file(&mut self) {
+        let recent = &self.recent[..std::mem::take(&mut self.unfiled)];
+        if !self.log.is_empty() {
+            recent.iter().for_each(|&old| self.log[segment_of(old.index as usize)].push(old));
+            self.logged += recent.len();
         }
     }
 
@@ -91,10 +104,7 @@ impl<T: Pod> Span<T> {
     /// Takes the elements from the end of the span to its start.
     pub fn undo(&self, array: &mut Array<T>) {
         array.truncate(self.len);
-        self.log
-            .iter()
-            .flat_map(Log::iter)
-            .for_each(|old| array[old.index as usize] = old.value);
+        self.log.iter().flat_map(Log::iter).for_each(|old| array[old.index as usize] = old.value);
     }
 
     pub fn log_bytes(&self) -> usize {
