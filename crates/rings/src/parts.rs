@@ -107,7 +107,7 @@ impl Parts {
 
         // The hash has a random seed.
         let mut by_rings = foldhash::HashMap::default();
-        parts.newcomers = comparison.newcomers(|it| {
+        parts.newcomers = comparison.newcomers(true, |it| {
             if it.old.is_none() && it.new.ring.size == 1 {
                 return;
             }

@@ -108,8 +108,9 @@ impl<'a, 's> Comparison<'a, 's> {
         self.continues.iter().filter_map(rename).filter(|it| it.0 != it.1)
     }
 
-    /// Tells of each newcomer, and returns their slots.
-    pub fn newcomers(&self, mut each: impl FnMut(Newcomer)) -> FixedBitSet {
+    /// Tells of each newcomer, and returns their slots. Unless it is to go `through_added` slots, it tells only of those
+    /// in them that have come from another worker.
+    pub fn newcomers(&self, through_added: bool, mut each: impl FnMut(Newcomer)) -> FixedBitSet {
         // The hash has a random seed.
         let mut arrivals = foldhash::HashMap::from_iter(self.journal.arrivals.iter().copied());
         let (mut slots, mut olds, mut outcomes) =
@@ -142,15 +143,18 @@ impl<'a, 's> Comparison<'a, 's> {
         };
         compare(&self.slots);
         let (start, end) = (self.journal.added.start, self.shard.forest.graph().len());
-        for first in (start..end).step_by(NEW_AT_A_TIME as usize) {
+        for first in (start..end).step_by(NEW_AT_A_TIME as usize).take_while(|_| through_added) {
             let new = |slot| (slot, Member::default(), Member::now(self.shard, slot));
             compare(&Vec::from_iter((first..end.min(first + NEW_AT_A_TIME)).map(new)));
         }
-        let mut without_slots = Vec::from_iter(arrivals);
-        without_slots.sort_unstable_by_key(|it| it.0);
-        for (account, old) in without_slots {
-            let new = Outcome::alone(account);
-            each(Newcomer { slot: 0, account, tree: 0, old: Some(old), new });
+        let mut others = Vec::from_iter(arrivals);
+        others.sort_unstable_by_key(|it| it.0);
+        for (account, old) in others {
+            let slot = self.shard.slot_of(account).unwrap_or(0);
+            let tree = Member::now(self.shard, slot).tree;
+            let new =
+                lower(tree).and_then(|it| self.outcome(it)).unwrap_or(Outcome::alone(account));
+            each(Newcomer { slot, account, tree, old: Some(old), new });
         }
         slots
     }

@@ -1,7 +1,7 @@
 //! Writes and reads one worker's share of an epoch's feed.
 //!
 //! Newcomers that change ring are listed, which costs less than their journal does. So are stayers, up to an allowance.
-//! Beyond that the feed names only their trees, and the rows are made when they are read.
+//! Beyond that the feed names only their trees, and of a load only its slots. Those rows are made when they are read.
 
 use super::comparison::{Comparison, Stayers};
 use super::feed_rows::FeedRows;
@@ -13,6 +13,8 @@ use crate::look_up::Feed;
 
 /// Each change adds as much to the allowance as so many slots, so that a busy epoch's usual rows are listed.
 const SLOTS_A_CHANGE: u64 = 256;
+/// An epoch that adds over one in so many of the slots is a load.
+const LOADED_ONE_IN: u32 = 4;
 /// So many rings are remembered while rows are listed. Any other is stored again.
 const RECENT: usize = 1 << 10;
 
@@ -30,32 +32,48 @@ impl FeedRows {
         }
         unlisted.sort_unstable();
 
+        let (first_added, end) = (comparison.journal.added.start, shard.forest.graph().len());
+        let is_load = end.saturating_sub(first_added) > end / LOADED_ONE_IN;
+        let is_loaded = |slot| is_load && slot >= first_added;
+
         let mut listing = Listing::default();
-        let newcomers = comparison.newcomers(|it| {
-            let is_still_its_own = it.old.is_none() && it.account == it.new.ring.id;
-            let is_unlisted = || unlisted.binary_search_by_key(&it.tree, |it| it.0).is_ok();
-            if !(is_still_its_own || comparison.stays(it.old, &it.new) || is_unlisted()) {
+        let newcomers = comparison.newcomers(!is_load, |it| {
+            let is_its_own = it.account == it.new.ring.id;
+            let is_unlisted = || {
+                is_loaded(it.slot) && !is_its_own
+                    || unlisted.binary_search_by_key(&it.tree, |it| it.0).is_ok()
+            };
+            if !(is_its_own && it.old.is_none()
+                || comparison.stays(it.old, &it.new)
+                || is_unlisted())
+            {
                 listing.add(it.account, it.new.ring.id);
             }
         });
         let (trees, rings): (Vec<_>, Vec<_>) = walked.into_iter().unzip();
-        each_stayer(shard, &trees, &newcomers, |place, _, account| {
-            listing.add(account, rings[place])
+        each_stayer(shard, &trees, &newcomers, |place, slot, account| {
+            if !is_loaded(slot) {
+                listing.add(account, rings[place]);
+            }
         });
         let mut renames = Vec::from_iter(comparison.renames());
         renames.sort_unstable();
         renames.dedup();
-        listing.finish(renames, unlisted)
+        Self { unlisted, loaded: is_load.then_some(first_added), ..listing.finish(renames) }
     }
 
     pub fn of(Feed { renames, moves }: Feed) -> Self {
         let mut listing = Listing::default();
         moves.into_iter().for_each(|(account, ring)| listing.add(account, ring));
-        listing.finish(renames, Vec::new())
+        listing.finish(renames)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.renames.is_empty() && self.listed() == 0 && self.unlisted.is_empty()
+        self.renames.is_empty() && self.listed() == 0 && !self.has_unlisted()
+    }
+
+    pub fn has_unlisted(&self) -> bool {
+        !self.unlisted.is_empty() || self.loaded.is_some()
     }
 
     pub fn byte_len(&self) -> usize {
@@ -99,9 +117,15 @@ impl Listing {
         self.listed.push([account, *place]);
     }
 
-    fn finish(self, renames: Vec<(u64, u64)>, unlisted: Vec<(u32, u64)>) -> FeedRows {
+    fn finish(self, renames: Vec<(u64, u64)>) -> FeedRows {
         let listed = Table::new(self.listed.iter().copied());
-        FeedRows { renames, listed, rings: Table::new(self.rings.iter().copied()), unlisted }
+        FeedRows {
+            renames,
+            listed,
+            rings: Table::new(self.rings.iter().copied()),
+            unlisted: Vec::new(),
+            loaded: None,
+        }
     }
 }
 

@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use super::table::Table;
+use crate::ids::Slot;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct FeedRows {
@@ -13,4 +14,6 @@ pub struct FeedRows {
     pub rings: Table<1>,
     /// The trees whose accounts all move and are not listed, in ascending order, each with its ring.
     pub unlisted: Vec<(u32, u64)>,
+    /// From this slot on, each account that its ring is not named for moves too.
+    pub loaded: Option<Slot>,
 }

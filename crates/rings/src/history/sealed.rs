@@ -3,91 +3,114 @@
 //! It has two halves, because a feed may need the first for longer than look-ups need either.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use fixedbitset::FixedBitSet;
 
 use super::comparison::Comparison;
 use super::facts::{Member, Next};
+use super::journal::Journal;
 use super::keys::Keys;
 use super::table::{Table, fold_sign};
 use crate::ids::Slot;
 
-/// What slots held before the epoch, in ascending order.
+/// What slots and nodes held before the epoch, in ascending order.
 #[derive(BorshSerialize, BorshDeserialize)]
-pub struct OldSlots {
-    /// How many there were.
+pub struct OldFacts {
+    /// How many slots there were.
     pub count: Slot,
     /// `[slot, tree, role]`, where either has changed.
     standings: Table<3>,
     /// `[slot, account]`, where that has left the slot.
     pub accounts: Table<2>,
+    /// `[node, next]` and `[node, id, size]`: where the nodes that have changed led.
+    nexts: Table<2>,
+    rings: Table<3>,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Logs {
-    /// `[node, next]` and `[node, id, size]`, in ascending order: where the nodes that have changed led before.
-    nexts: Table<2>,
-    rings: Table<3>,
     /// `[slot, slot, delta]`, in the order of the open journal.
     pub links: Table<3>,
     /// `[account, home]`, oldest first.
     pub departures: Table<2>,
 }
 
-impl OldSlots {
+/// The standings, the accounts and the nodes that some journals in a row have entries for, if there are any journals.
+#[derive(Default)]
+pub struct Overwritten(Option<[FixedBitSet; 3]>);
+
+impl OldFacts {
     pub fn new(comparison: &Comparison) -> Option<Self> {
-        let slots = comparison.slots.iter();
+        let Comparison { slots, nodes, journal, shard, .. } = comparison;
+        let count = journal.added.start;
+        if slots.is_empty() && nodes.is_empty() && count >= shard.forest.graph().len() {
+            return None;
+        }
         let changed =
-            slots.clone().filter(|(_, old, new)| (old.tree, old.role) != (new.tree, new.role));
-        let left =
-            slots.filter(|(_, old, new)| old.account().is_some_and(|it| Some(it) != new.account()));
-        let count = comparison.journal.added.start;
-        (!comparison.slots.is_empty() || count < comparison.shard.forest.graph().len()).then(|| {
-            Self {
-                count,
-                standings: Table::new(
-                    changed.map(|it| [it.0, it.1.tree, it.1.role].map(u64::from)),
-                ),
-                accounts: Table::new(left.map(|it| [it.0.into(), it.1.id])),
-            }
+            slots.iter().filter(|(_, old, new)| (old.tree, old.role) != (new.tree, new.role));
+        let left = slots
+            .iter()
+            .filter(|(_, old, new)| old.account().is_some_and(|it| Some(it) != new.account()));
+        let nodes = nodes.iter().map(|it| (u64::from(it.0.0), it.1.encode()));
+        Some(Self {
+            count,
+            standings: Table::new(changed.map(|it| [it.0, it.1.tree, it.1.role].map(u64::from))),
+            accounts: Table::new(left.map(|it| [it.0.into(), it.1.id])),
+            nexts: Table::new(nodes.clone().filter(|it| it.1[1] == 0).map(|it| [it.0, it.1[0]])),
+            rings: Table::new(nodes.filter(|it| it.1[1] > 0).map(|it| [it.0, it.1[0], it.1[1]])),
         })
     }
 
     pub fn byte_len(&self) -> usize {
-        self.standings.byte_len() + self.accounts.byte_len()
+        let Self { count: _, standings, accounts, nexts, rings } = self;
+        standings.byte_len() + accounts.byte_len() + nexts.byte_len() + rings.byte_len()
     }
 
     /// Takes what some `slots` held from the epoch's end to its start.
-    pub fn undo(&self, slots: &Keys, members: &mut [Member]) {
+    pub fn undo_slots(&self, slots: &Keys, members: &mut [Member]) {
         slots.join(&self.standings, |place, [_, tree, role]| {
             (members[place].tree, members[place].role) = (tree as u32, role as u32);
         });
         slots.join(&self.accounts, |place, [_, id]| members[place].id = id);
     }
+
+    /// The same for where some `nodes` led.
+    pub fn undo_nodes(&self, nodes: &Keys, nexts: &mut [Next]) {
+        nodes.join(&self.nexts, |place, [_, next]| nexts[place] = Next::decode([next, 0]));
+        nodes.join(&self.rings, |place, [_, ring @ ..]| nexts[place] = Next::decode(ring));
+    }
+
+    /// What is needed of it by a read that also undoes the `earlier` journals. It is added to those.
+    pub fn pruned(&self, earlier: &mut Overwritten) -> Option<Self> {
+        fn prune<const N: usize>(table: &Table<N>, earlier: &mut FixedBitSet) -> Table<N> {
+            earlier
+                .grow(table.len().checked_sub(1).map_or(0, |last| table.get(last, 0) as usize + 1));
+            let rows = Vec::from_iter(table.rows().filter(|row| !earlier.put(row[0] as usize)));
+            Table::new(rows.iter().copied())
+        }
+        let (gives_the_count, earlier) = (earlier.0.is_none(), earlier.0.get_or_insert_default());
+        let it = Self {
+            count: self.count,
+            standings: prune(&self.standings, &mut earlier[0]),
+            accounts: prune(&self.accounts, &mut earlier[1]),
+            nexts: prune(&self.nexts, &mut earlier[2]),
+            rings: prune(&self.rings, &mut earlier[2]),
+        };
+        let rows = it.standings.len() + it.accounts.len() + it.nexts.len() + it.rings.len();
+        (gives_the_count || rows > 0).then_some(it)
+    }
 }
 
 impl Logs {
-    pub fn new(comparison: &Comparison) -> Option<Self> {
-        let Comparison { journal, nodes, .. } = comparison;
-        let is_empty =
-            nodes.is_empty() && journal.links.is_empty() && journal.departures.is_empty();
-        let nodes = nodes.iter().map(|it| (u64::from(it.0.0), it.1.encode()));
-        let links = journal.links.iter();
-        let links = links.map(|it| [it.ends[0].into(), it.ends[1].into(), fold_sign(it.delta())]);
-        (!is_empty).then(|| Self {
-            nexts: Table::new(nodes.clone().filter(|it| it.1[1] == 0).map(|it| [it.0, it.1[0]])),
-            rings: Table::new(nodes.filter(|it| it.1[1] > 0).map(|it| [it.0, it.1[0], it.1[1]])),
-            links: Table::new(links),
-            departures: Table::new(journal.departures.iter().map(|it| [it.0, it.1.into()])),
+    pub fn new(Journal { links, departures, .. }: &Journal) -> Option<Self> {
+        let rows =
+            links.iter().map(|it| [it.ends[0].into(), it.ends[1].into(), fold_sign(it.delta())]);
+        (!links.is_empty() || !departures.is_empty()).then(|| Self {
+            links: Table::new(rows),
+            departures: Table::new(departures.iter().map(|it| [it.0, it.1.into()])),
         })
     }
 
     pub fn byte_len(&self) -> usize {
-        let Self { nexts, rings, links, departures } = self;
-        nexts.byte_len() + rings.byte_len() + links.byte_len() + departures.byte_len()
-    }
-
-    /// Takes where some `nodes` led from the epoch's end to its start.
-    pub fn undo(&self, nodes: &Keys, nexts: &mut [Next]) {
-        nodes.join(&self.nexts, |place, [_, next]| nexts[place] = Next::decode([next, 0]));
-        nodes.join(&self.rings, |place, [_, ring @ ..]| nexts[place] = Next::decode(ring));
+        self.links.byte_len() + self.departures.byte_len()
     }
 }
