@@ -16,3 +16,17 @@ pub fn push_if<T: Copy>(list: &mut Vec<T>, is_wanted: bool, value: T) {
     list.push(value);
     list.truncate(len + usize::from(is_wanted));
 }
+
+/// So many entries of a queue are fetched together.
+const STRIDE: usize = 8;
+
+/// For the entry `at` that starts a group, the group that is `by` later, and for the queue's first also those between.
+/// For any other entry, nothing.
+#[inline(always)]
+pub fn ahead<T>(queue: &[T], at: usize, by: usize) -> &[T] {
+    if !at.is_multiple_of(STRIDE) {
+        return &[];
+    }
+    let (start, end) = (if at == 0 { 0 } else { at + by * STRIDE }, at + (by + 1) * STRIDE);
+    queue.get(start..end.min(queue.len())).unwrap_or_default()
+}

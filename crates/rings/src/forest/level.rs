@@ -238,7 +238,7 @@ impl Level<'_> {
     }
 
     /// Lets a tree change, and lists it for the next repair.
-    #[inline]
+    #[inline(always)]
     pub fn touch(&mut self, tree: u32, witness: &mut impl Witness) -> &mut Tree {
         let it = self.trees.at_mut(tree);
         if !it.is(Tree::TOUCHED) {

@@ -9,7 +9,7 @@ use super::budget::Cursor;
 use super::level::Level;
 use super::tree::Tree;
 use super::witness::Witness;
-use crate::fetch::push_if;
+use crate::fetch::{ahead, push_if};
 use crate::graph::Vertex;
 
 /// A vertex of this degree takes a rank this far above its parent's, so that other neighbours can replace that parent.
@@ -137,12 +137,12 @@ impl<W: Witness> Mender<'_, '_, W> {
         let level = &mut *self.level;
         let orphans = &level.work.orphans;
         let slot = *orphans.get(at)?;
-        orphans.get(at + 16).inspect(|&&it| level.prefetch_vertex(it));
-        orphans.get(at + 10).inspect(|&&it| level.graph.prefetch_list(it, 0));
-        if let Some(&it) = orphans.get(at + 5) {
-            level.graph.prefetch_neighbours(it);
+        ahead(orphans, at, 3).iter().for_each(|&it| level.prefetch_vertex(it));
+        for &it in ahead(orphans, at, 2) {
+            level.graph.prefetch_list(it, 0);
             level.prefetch_tree_of(it);
         }
+        ahead(orphans, at, 1).iter().for_each(|&it| level.graph.prefetch_neighbours(it));
         let (graph, work, it) = (&level.graph, &mut *level.work, *level.graph.at(slot));
         if it.tree == 0 || it.parent == 0 && it.is_linked() {
             return Some(1);
@@ -179,13 +179,11 @@ impl<W: Witness> Mender<'_, '_, W> {
     #[inline]
     fn join(&mut self, lost: &[(u32, u32)], at: usize, over: Over) -> Option<usize> {
         let (&(slot, old), level, graph) = (lost.get(at)?, &*self.level, &self.level.graph);
-        lost.get(at + 20).inspect(|it| level.prefetch_vertex(it.0));
-        let ahead =
-            |by: usize| lost.get(at + by).map(|it| it.0).filter(|&it| graph.at(it).tree == 0);
-        ahead(15).inspect(|&it| graph.prefetch_list(it, 0));
-        ahead(10).inspect(|&it| graph.prefetch_neighbours(it));
-        if let Some(it) = ahead(5) {
-            graph.list(it).iter().take(4).for_each(|&it| level.prefetch_tree_of(it));
+        ahead(lost, at, 4).iter().for_each(|it| level.prefetch_vertex(it.0));
+        ahead(lost, at, 3).iter().for_each(|it| graph.prefetch_list(it.0, 0));
+        ahead(lost, at, 2).iter().for_each(|it| graph.prefetch_neighbours(it.0));
+        for it in ahead(lost, at, 1) {
+            graph.list(it.0).iter().take(4).for_each(|&it| level.prefetch_tree_of(it));
         }
         if graph.at(slot).tree != 0 {
             return Some(1);
@@ -252,8 +250,8 @@ impl<W: Witness> Mender<'_, '_, W> {
     #[inline]
     fn spread(&mut self, at: usize, over: Over) -> Option<usize> {
         let (slot, graph) = (*self.queue.get(at)?, &mut self.level.graph);
-        self.queue.get(at + 12).inspect(|&&it| graph.prefetch_vertex(it));
-        self.queue.get(at + 6).inspect(|&&it| graph.prefetch_neighbours(it));
+        ahead(self.queue, at, 2).iter().for_each(|&it| graph.prefetch_vertex(it));
+        ahead(self.queue, at, 1).iter().for_each(|&it| graph.prefetch_neighbours(it));
         graph.at_mut(slot).set(Vertex::QUEUED, false);
         let (tree, room) = (graph.at(slot).tree, graph.list(slot).len());
         for index in 0..room {

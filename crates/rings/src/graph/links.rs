@@ -91,14 +91,15 @@ impl Graph<'_> {
     }
 
     /// A vertex's neighbours, among zeros if they are many.
-    #[inline]
+    #[inline(always)]
     pub fn list(&self, slot: u32) -> &[u32] {
         let it = self.at(slot);
-        match it.class() {
-            0 => &it.ends[..it.degree() as usize],
-            ..=SCANNED => &self.lists[it.ends[0] as usize..][..it.ends[1] as usize],
-            _ => self.room(it),
+        if it.class() > SCANNED {
+            return self.room(it);
         }
+        let (inline, apart) = ((&it.ends[..], 0), (&self.lists[..], it.ends[0]));
+        let (all, first) = std::hint::select_unpredictable(it.class() == 0, inline, apart);
+        &all[first as usize..][..it.degree() as usize]
     }
 
     /// All the room of a list in the column.
@@ -153,7 +154,7 @@ impl Graph<'_> {
         self.lists.prefetch_to_write((it.ends[0] + offset) * u32::from(it.class() > 0));
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn prefetch_neighbours(&self, slot: u32) {
         self.list(slot).iter().take(16).for_each(|&it| self.prefetch_vertex(it));
     }

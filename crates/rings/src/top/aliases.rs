@@ -41,7 +41,13 @@ impl Aliases {
     #[inline]
     pub fn hold(&mut self, alias: u32, worker: u16, delta: i32) {
         let holders = &mut self.aliases.entry(alias).or_default().holders;
-        let at = holders.binary_search_by_key(&worker, |it| it.worker).unwrap_or_else(|at| {
+        // Most labels are in aliases that every worker holds.
+        let guess = holders.first().map_or(0, |it| usize::from(worker.wrapping_sub(it.worker)));
+        let found = match holders.get(guess) {
+            Some(it) if it.worker == worker => Ok(guess),
+            _ => holders.binary_search_by_key(&worker, |it| it.worker),
+        };
+        let at = found.unwrap_or_else(|at| {
             holders.insert(at, Holder { worker, has_heard: false, labels: 0 });
             at
         });
@@ -55,12 +61,12 @@ impl Aliases {
         it.votes = 0;
     }
 
-    /// Notes accounts that have left an alias, for another if they are still in a giant.
-    pub fn carry(&mut self, from: u32, to: Option<u32>, accounts: u64) {
+    /// Notes accounts that have left one alias for another.
+    pub fn carry(&mut self, from: u32, to: u32, accounts: u64) {
         let from = self.aliases.entry(from).or_default();
         let (origin, votes) = (from.origin, accounts.min(from.votes));
         from.votes -= votes;
-        let Some(to) = to.map(|it| self.aliases.entry(it).or_default()) else { return };
+        let to = self.aliases.entry(to).or_default();
         if to.origin == origin {
             to.votes += votes;
         } else {

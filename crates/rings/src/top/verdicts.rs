@@ -9,7 +9,7 @@ use fixedbitset::FixedBitSet;
 use super::aliases::Aliases;
 use super::messages::{FromTop, Verdict};
 use super::slots::Labels;
-use crate::fetch::prefetch;
+use crate::fetch::{ahead, prefetch, push_if};
 use crate::forest::{Cursor, Forest, Tier, Tree, Witness};
 use crate::graph::Vertex;
 use crate::look_up::Ring;
@@ -34,7 +34,7 @@ impl Changed {
             self.bits.grow(2 * number as usize + 64);
         }
         let is_new = !self.bits.put(number as usize);
-        self.list.extend(is_new.then_some(number));
+        push_if(&mut self.list, is_new, number);
         is_new
     }
 
@@ -58,6 +58,7 @@ enum Step {
     UpperTrees,
     Labels,
     Trees,
+    Members,
     // After the close.
     Gather,
     Count,
@@ -78,6 +79,7 @@ pub struct Verdicts {
     /// In each tier, the trees that have been in a giant and have changed in this epoch.
     unsettled: [Changed; 2],
     aliases: Aliases,
+    /// The labels that are to be told. All trees are walked together, since most are too small to fetch ahead in.
     members: Vec<u32>,
 }
 
@@ -93,6 +95,18 @@ impl Witness for Verdicts {
     #[inline]
     fn tree(&mut self, tier: Tier, tree: u32, _: &Tree) {
         self.trees[tier as usize].push(tree);
+    }
+}
+
+/// A witness of changes that leave every label in its tree.
+pub struct InPlace<'a>(pub &'a mut Verdicts);
+
+impl Witness for InPlace<'_> {
+    fn slot(&mut self, _: Tier, _: u32, _: &Vertex) {}
+
+    #[inline]
+    fn tree(&mut self, tier: Tier, tree: u32, before: &Tree) {
+        self.0.tree(tier, tree, before);
     }
 }
 
@@ -172,7 +186,8 @@ impl Verdicts {
                 }
                 Step::UpperTrees => self.see_to_upper_tree(forest, at),
                 Step::Labels => self.tell_label(forest, labels, at, out),
-                Step::Trees => self.tell_tree(forest, labels, at, out),
+                Step::Trees => self.see_to_tree(forest, at),
+                Step::Members => self.tell_member(forest, labels, at, out),
                 Step::Gather => {
                     let tree = *self.unsettled[UPPER].list.get(at)?;
                     let (is_giant, trees) = (
@@ -207,7 +222,10 @@ impl Verdicts {
             Step::UpperSlots => Step::UpperTrees,
             Step::UpperTrees => Step::Labels,
             Step::Labels => Step::Trees,
-            Step::Trees => {
+            Step::Trees => Step::Members,
+            Step::Members => {
+                self.members.clear();
+                self.members.shrink_to(ROOM);
                 for tier in [LOWER, UPPER] {
                     self.slots[tier].clear();
                     self.slots[tier].shrink_to(ROOM);
@@ -264,8 +282,9 @@ impl Verdicts {
         let (worker, is_in_giant) = (labels.worker(slot), self.giant_of(forest, new).is_some());
         if was_aliased {
             self.aliases.hold(old, worker, -1);
-            let accounts = forest.totals_of(Tier::Lower, slot).accounts;
-            self.aliases.carry(old, is_in_giant.then_some(new), accounts);
+        }
+        if was_aliased && is_in_giant {
+            self.aliases.carry(old, new, forest.totals_of(Tier::Lower, slot).accounts);
         }
         if is_aliased && is_in_giant {
             self.aliases.hold(new, worker, 1);
@@ -275,22 +294,11 @@ impl Verdicts {
         Some(4)
     }
 
-    /// Tells all of a tree's labels, unless it was in a giant and still is.
+    /// Has all of a tree's labels told, unless it was in a giant and still is.
     #[inline]
-    fn tell_tree(
-        &mut self,
-        forest: &mut Forest,
-        labels: Labels,
-        at: usize,
-        out: &mut impl FnMut(u16, FromTop),
-    ) -> Option<usize> {
-        let ahead = |by: usize| self.trees[LOWER].get(at + by).copied();
-        let root =
-            |tree| Some(forest.tree(Tier::Lower, tree)).filter(|it| it.size > 0).map(|it| it.root);
-        ahead(15).inspect(|&it| forest.prefetch_tree(Tier::Lower, it));
-        ahead(10).and_then(root).inspect(|&it| forest.graph().prefetch_vertex(it));
-        ahead(5).and_then(root).inspect(|&it| forest.graph().prefetch_neighbours(it));
-        let tree = ahead(0)?;
+    fn see_to_tree(&mut self, forest: &mut Forest, at: usize) -> Option<usize> {
+        self.trees[LOWER].get(at + 16).inspect(|&&it| forest.prefetch_tree(Tier::Lower, it));
+        let tree = *self.trees[LOWER].get(at)?;
         let ring = ring_of(forest, tree);
         let is_giant = ring.is_some_and(|it| it.size >= self.giant);
         let was_giant = set_aliased(forest, Tier::Lower, tree, is_giant);
@@ -304,17 +312,37 @@ impl Verdicts {
         if was_giant && !is_giant {
             self.aliases.release(tree);
         }
-        let Some(ring) = ring.filter(|_| !(is_giant && was_giant)) else { return Some(1) };
-        let verdict = if is_giant { Verdict::Giant(tree) } else { Verdict::Ring(ring) };
-        forest.walk(Tier::Lower, tree, &mut self.members);
-        for &slot in &self.members {
-            let worker = labels.worker(slot);
-            if is_giant {
-                self.aliases.hold(tree, worker, 1);
-            }
-            out(worker, FromTop::Verdict { label: labels.label(slot), verdict });
-        }
-        Some(1 + self.members.len())
+        let root = forest.tree(Tier::Lower, tree).root;
+        forest.graph().prefetch_vertex(root);
+        push_if(&mut self.members, ring.is_some() & !(is_giant & was_giant), root);
+        Some(1)
+    }
+
+    /// Tells a label its verdict, and lists its children.
+    #[inline]
+    fn tell_member(
+        &mut self,
+        forest: &Forest,
+        labels: Labels,
+        at: usize,
+        out: &mut impl FnMut(u16, FromTop),
+    ) -> Option<usize> {
+        let (graph, members) = (forest.graph(), &mut self.members);
+        ahead(members, at, 2).iter().for_each(|&it| graph.prefetch_list(it, 0));
+        ahead(members, at, 1).iter().for_each(|&it| graph.prefetch_neighbours(it));
+        let slot = *members.get(at)?;
+        let (list, tree) = (graph.list(slot), graph.at(slot).tree);
+        list.iter().for_each(|&it| push_if(members, graph.at(it).parent == slot, it));
+        let (worker, ring) =
+            (labels.worker(slot), ring_of(forest, tree).expect("the label is in it"));
+        let verdict = if ring.size >= self.giant {
+            self.aliases.hold(tree, worker, 1);
+            Verdict::Giant(tree)
+        } else {
+            Verdict::Ring(ring)
+        };
+        out(worker, FromTop::Verdict { label: labels.label(slot), verdict });
+        Some(1 + list.len())
     }
 
     fn tell_holders(

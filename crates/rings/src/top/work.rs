@@ -8,7 +8,7 @@ use tidewater_dataflow::{Cells, Column, Scope};
 
 use super::messages::{FromTop, ToTop};
 use super::slots::{Labels, Slots};
-use super::verdicts::Verdicts;
+use super::verdicts::{InPlace, Verdicts};
 use crate::fetch::push_if;
 use crate::forest::{Bounds, Forest, SavedForest, Tier, Totals};
 
@@ -163,7 +163,12 @@ impl<'a> Top<'a> {
             group.iter().for_each(|it| forest.prefetch_to_weigh(it.0));
             group.iter().for_each(|it| forest.prefetch_tree_of(it.0));
             for &(slot, totals) in group {
-                forest.weigh(slot, totals, totals.accounts >= self.saved.giant, verdicts);
+                forest.weigh(
+                    slot,
+                    totals,
+                    totals.accounts >= self.saved.giant,
+                    &mut InPlace(verdicts),
+                );
             }
         }
         for group in added.chunks(GROUP).chain(removed.chunks(GROUP)) {
