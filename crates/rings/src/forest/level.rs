@@ -2,13 +2,14 @@
 //!
 //! A tree's totals are always those of the vertices that name it, except between the two passes of a merge.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 
 use bytemuck::{Pod, Zeroable};
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_dataflow::{Cells, Column, Scope};
 
-use super::least::Smallest;
+use super::least::{LARGE, Smallest};
 use super::tree::{Bounds, Totals, Tree};
 use super::witness::{Tier, Witness};
 use crate::change::mix;
@@ -100,7 +101,10 @@ impl SavedLevel {
         let generation = Some(graph.generation() + trees.generation() + weights.generation());
         if work.generation != generation {
             let free = (1..trees.len() as u32).rev().filter(|&it| trees[it as usize].size == 0);
-            *work = Work { generation, free_trees: free.collect(), ..Work::default() };
+            let large =
+                (0..).zip(trees.iter()).filter(|it| it.1.size > 0 && it.1.is(Tree::HAS_SMALLEST));
+            let smallest = Smallest::of(large.map(|it| it.0), &graph);
+            *work = Work { generation, free_trees: free.collect(), smallest, ..Work::default() };
         }
         let stands_for = self.stands_for.lock();
         Level { tier: self.tier, bounds: self.bounds, graph, trees, weights, stands_for, work }
@@ -272,7 +276,7 @@ impl Level<'_> {
     #[inline]
     pub fn note_member(&mut self, slot: u32, tree: u32) {
         if self.tree(tree).is(Tree::HAS_SMALLEST) {
-            self.work.smallest.note(tree, slot, self.graph.at(slot).least());
+            self.work.smallest.note(tree, slot, &self.graph);
         }
     }
 
@@ -284,6 +288,8 @@ impl Level<'_> {
             if it.is(Tree::HAS_SMALLEST) {
                 self.work.smallest.forget(tree);
             }
+        } else if it.size >= LARGE && !it.is(Tree::HAS_SMALLEST) {
+            return self.search_least(tree);
         } else if it.is(Tree::STALE) {
             let kept =
                 it.is(Tree::HAS_SMALLEST).then(|| self.work.smallest.least(tree, &self.graph));
@@ -302,10 +308,13 @@ impl Level<'_> {
             members.extend(all.filter(|it| it.1.tree == tree).map(|it| it.0));
         }
         let least = members.iter().map(|&it| self.graph.at(it).least()).min();
-        let has_smallest = self.work.smallest.keep(tree, &members, &self.graph);
         let it = self.trees.at_mut(tree);
         it.least = least.expect("the tree has vertices");
-        it.flags = it.flags & !Tree::HAS_SMALLEST | (Tree::HAS_SMALLEST * u32::from(has_smallest));
+        if size >= LARGE / 16 || it.is(Tree::HAS_SMALLEST) {
+            it.flags |= Tree::HAS_SMALLEST;
+            let ids = members.iter().map(|&it| Reverse((self.graph.at(it).least(), it)));
+            self.work.smallest.keep(tree, ids.collect());
+        }
         members.clear();
         members.shrink_to(ROOM);
         self.work.members = members;

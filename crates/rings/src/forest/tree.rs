@@ -66,7 +66,7 @@ impl Tree {
     pub(super) const MAY_MERGE: u32 = 4;
     /// `least` has left, and so is only a lower bound.
     pub(super) const STALE: u32 = 8;
-    /// Its smallest ids may be kept.
+    /// Its smallest ids are kept.
     pub(super) const HAS_SMALLEST: u32 = 16;
     /// Its ranks have grown so high that this repair gives it new ones.
     pub(super) const DEEP: u32 = 32;
