@@ -39,7 +39,7 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             hub: 512,
-            small: 32,
+            small: 512,
             full: 1 << 22,
             top_full: 1 << 19,
             giant: 256,
