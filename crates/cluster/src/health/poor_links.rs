@@ -44,7 +44,11 @@ impl<'a> Reports<'a> {
         let (mut by_end, mut has_stalled) = (BTreeMap::<_, Vec<_>>::new(), false);
         for (&node, heartbeat) in all() {
             // A link is as bad as its worse direction.
-            for link in heartbeat.losses.iter().filter(|it| self.exceeds_load(node, it, usual)) {
+            for link in heartbeat
+                .losses
+                .iter()
+                .filter(|it| self.exceeds_load(node, it, usual, self.is_congested))
+            {
                 let sample = Sample::of(link.packets, link.loss);
                 by_end.entry(node).or_default().push((link.peer, sample));
                 by_end.entry(link.peer).or_default().push((node, sample));
@@ -70,30 +74,28 @@ impl<'a> Reports<'a> {
     /// Whether several nodes have a poor link to the `leader`, and reach a majority far better than it
     /// does. A lossy leader may hear too few of a sound majority to know what is usual, or whom to drop.
     pub fn is_outdone(&self, leader: NodeId) -> bool {
-        let Some(own) = self.voters.get(&leader).and_then(|it| it.usual_loss) else {
-            return false;
-        };
+        let own = self.voters.get(&leader).and_then(|it| Some((it.usual_loss?, &it.losses)));
+        let Some((own, own_links)) = own else { return false };
         let does_better = |&(&node, heartbeat): &(&NodeId, &&Heartbeat)| {
-            heartbeat.usual_loss.filter(|&usual| own.dwarfs(usual)).is_some_and(|usual| {
-                let stalling = heartbeat.losses.iter().find(|it| it.peer == leader && it.stalls);
-                stalling.is_some_and(|it| self.stands_out(node, it, usual, self.voters.len()))
-            })
+            let usual = heartbeat.usual_loss.filter(|&usual| own.dwarfs(usual));
+            let link = heartbeat.losses.iter().find(|it| it.peer == leader);
+            let Some((usual, link)) = usual.zip(link) else { return false };
+            // Those that it still hears may be mostly lossy, and so make its losses pass for congestion.
+            let lossy = own_links.iter().filter(|it| is_lossy(&self.voters, it, usual));
+            let is_congested = self.is_congested && lossy.count() < many_links(&self.voters);
+            (link.stalls || own_links.iter().any(|it| it.peer == node && it.stalls))
+                && self.exceeds_load(node, link, usual, is_congested)
+                && Sample::of(link.packets, link.loss).stands_out(usual, self.voters.len())
         };
         self.voters.iter().filter(does_better).count() >= (self.majority / 4).max(2)
     }
 
-    /// Whether a node's link, one of `count`, loses more than the `usual`, load and chance explain.
-    fn stands_out(&self, node: NodeId, link: &LinkLoss, usual: Loss, count: usize) -> bool {
-        self.exceeds_load(node, link, usual)
-            && Sample::of(link.packets, link.loss).stands_out(usual, count)
-    }
-
-    /// The same, though it may yet be chance.
-    fn exceeds_load(&self, node: NodeId, link: &LinkLoss, usual: Loss) -> bool {
+    /// Whether a node's link loses more than the `usual` and load explain, though it may yet be chance.
+    fn exceeds_load(&self, node: NodeId, link: &LinkLoss, usual: Loss, is_congested: bool) -> bool {
         let heartbeat = |node| self.voters.get(&node).or(self.others.get(&node));
         heartbeat(node).zip(heartbeat(link.peer)).is_some_and(|(own, peer)| {
             let is_flooded = peer.has_flooded_link() || own.has_flooded_link();
-            let is_congested = self.is_congested && !link.has_lasted;
+            let is_congested = is_congested && !link.has_lasted;
             (!is_flooded || link.loss >= Loss::OF_A_FLOODED_LINK)
                 && (!is_congested || link.steady_loss >= Loss::OF_A_FLOODED_LINK)
                 && link.loss.dwarfs(usual)
@@ -101,14 +103,21 @@ impl<'a> Reports<'a> {
     }
 }
 
-/// Whether some node has a steady loss on many of its links: on more than half of those it has on a grid.
+/// Whether some node has a steady loss on many of its links.
 fn has_a_lossy_node(heartbeats: &Heartbeats, usual: Loss) -> bool {
-    let many = heartbeats.len().isqrt() + 1;
-    // All that is sent to a node that has gone is lost.
-    let is_lossy =
-        |link: &LinkLoss| heartbeats.contains_key(&link.peer) && link.steady_loss.dwarfs(usual);
-    let heartbeats = heartbeats.iter().map(|(&node, &heartbeat)| (node, heartbeat));
-    far_ends(heartbeats, is_lossy).values().any(|it| it.len() >= many)
+    let all = heartbeats.iter().map(|(&node, &heartbeat)| (node, heartbeat));
+    let peers = far_ends(all, |link| is_lossy(heartbeats, link, usual));
+    peers.values().any(|it| it.len() >= many_links(heartbeats))
+}
+
+/// More than half of the links that a node has on a grid.
+fn many_links(heartbeats: &Heartbeats) -> usize {
+    heartbeats.len().isqrt() + 1
+}
+
+/// All that is sent to a node that has gone is lost, and that does not count.
+fn is_lossy(heartbeats: &Heartbeats, link: &LinkLoss, usual: Loss) -> bool {
+    heartbeats.contains_key(&link.peer) && link.steady_loss.dwarfs(usual)
 }
 
 /// The far ends of those of each node's links that are `lossy` in either direction.
