@@ -19,8 +19,10 @@ a change.
 3. **Sealed journals are shared and never change,** so a read holds the shard's lock only to copy a page of the present.
 4. **Links are logged by slot, unsorted.** A slot has no links when it changes hands, so subtraction is right across any
    reuse. The log keeps its order, so a read can copy the present in several steps and undo for each just what it saw.
-5. **Slots that an epoch adds are not noted.** The journal has only their number. A late load of a chain of 20,000
-   accounts leaves under 10 bytes an account, with its feed.
+5. **A load leaves little.** The slots that an epoch adds are not noted, and if they are over a quarter of all, their
+   rows of the feed are made when they are read. Such a feed keeps the later journals for 300 epochs. Once look-ups no
+   longer need one, it is pruned to each slot's and node's first entry since that feed, so together they never outgrow
+   the shard. A late load of a chain of 20,000 accounts leaves under 6 bytes an account.
 6. **A reader changes no saved state.** If a feed is read before the next epoch has begun, it is kept beside the journal
    as a cache. A change from a reader's thread could fall on both sides of a cut.
 7. **The list of hubs takes three passes.** The first gives a degree that the last of the list must have, and a histogram
@@ -43,8 +45,9 @@ These are `ordinary` graphs at scale 0.016 on 8 workers, so a worker is as large
 
 **That is 0.8 to 1.1 µs and 79 bytes, and a miss.** Noting comes on top, and was 2.4% of the workers' profile. A
 checkpoint also saves its own epoch's journal unsealed, and the next saves it again. Sealing is one step, as an epoch
-opens: 3 to 5 ms usually, and 40 ms for each million accounts of a load. On 16 real machines a build from before the
-changes below spent 15% of the workers' CPU here.
+opens. That is 3 to 5 ms for a worker of this size. With 40 workers on real machines it was 75 to 105 ms, which is on the
+path when the job is behind. Two fifths of it could be done while the shard waits for its verdicts. On 16 real machines,
+a build from before the changes below spent 15% of the workers' CPU here.
 
 | Change | Result, in µs a change on seeds 203 and 40710 |
 |---|---|
@@ -93,6 +96,8 @@ This is a fresh seed, 77031, at the same scale. Each cell is the worse of two ru
 
 - We counted two or three slots a change. Moves and ghosts make it four to six.
 - We took the feed for a small part. It has more rows than the epoch has changes, with segments too, and is half the cost.
+- We listed a load's feed, as segments did. It is sealed in the next epoch, so the first increment after a load was nearly
+  a second full save: 12 GB after 12.6 on 24 real machines.
 - We first counted a giant's stayers by a pass over every port, after the close. The stage after solving now carries
   those counts from epoch to epoch.
 

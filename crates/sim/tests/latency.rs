@@ -129,7 +129,7 @@ fn machines_as_slow_as_128_real_ones_are_on_time_through_several_saves_and_the_l
 #[test]
 fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
     let figures =
-        run_long("--machines 16 --epochs 120 --slowdown 5 --full-saves --await-saves", 355, 470);
+        run_long("--machines 16 --epochs 120 --slowdown 6 --full-saves --await-saves", 355, 470);
     assert!(figures.waits.keys().all(|epoch| epoch.0 > 87), "input waits too soon: {figures:#}");
     assert!(figures.waits.values().sum::<u32>() <= 40, "input waits too long: {figures:#}");
     assert!(figures.saves >= 2 && (60..=85).contains(&figures.checkpoint_age()), "{figures:#}");

@@ -21,17 +21,17 @@ fn assert_within(shape: Shape, seed: u64, bounds: [f64; 4]) {
 
 #[test]
 fn payments_needs_no_more_after_a_close() {
-    assert_within(Shape::Payments, 1, [2.0, 16.5, 7.2, 62.0]);
+    assert_within(Shape::Payments, 1, [2.0, 12.1, 3.7, 45.0]);
 }
 
 #[test]
 fn identity_skewed_needs_no_more_after_a_close() {
-    assert_within(Shape::IdentitySkewed, 1, [2.0, 16.5, 6.8, 68.0]);
+    assert_within(Shape::IdentitySkewed, 1, [2.0, 13.2, 5.4, 52.0]);
 }
 
 #[test]
 fn ordinary_graphs_need_no_more_after_a_close() {
-    assert_within(Shape::Ordinary, 1, [2.0, 19.3, 14.6, 80.0]);
-    assert_within(Shape::Ordinary, 2, [2.0, 19.5, 9.7, 77.0]);
-    assert_within(Shape::Ordinary, 3, [2.0, 17.5, 10.4, 69.0]);
+    assert_within(Shape::Ordinary, 1, [2.0, 13.2, 10.9, 56.0]);
+    assert_within(Shape::Ordinary, 2, [2.0, 12.1, 10.2, 60.0]);
+    assert_within(Shape::Ordinary, 3, [2.0, 12.1, 7.0, 50.0]);
 }

@@ -140,8 +140,8 @@ impl Scope {
     /// An array of plain values that is this worker's alone, and lasts from epoch to epoch as a
     /// [local](Scope::local) map does. It starts empty. Write to it only in operators.
     pub fn column<T: Pod + Send + Sync>(&self, name: &str) -> Column<T> {
-        let mut blueprint = self.blueprint();
-        let column = Column::new(name, blueprint.environment.cuts.clone());
+        let (worker, mut blueprint) = (self.worker(), self.blueprint());
+        let column = Column::new(name, worker, blueprint.environment.cuts.clone());
         let taken = blueprint.exports.states.insert(name, column.clone());
         blueprint.refuse_if(taken, name);
         column

@@ -30,9 +30,11 @@ use tidewater_progress::{Epoch, SegmentSet};
 
 use self::contents::Contents;
 use self::item::Item;
+use self::pages::FirstSegment;
 use self::saving::Saver;
 use super::chunk::{ChunkWriter, Section};
 use super::{Cuts, Entries, RestoreError, RollbackError, Saveable};
+use crate::WorkerId;
 
 /// A handle on one worker's array that the engine saves and restores; see
 /// [`Scope::column`](crate::Scope::column). Clones share the array.
@@ -44,19 +46,21 @@ pub struct Column<T: Pod> {
     name: Arc<str>,
     contents: Arc<Mutex<Contents<T>>>,
     cuts: Arc<Cuts>,
+    first: FirstSegment,
 }
 
 /// The elements of a [`Column`], for as long as it is locked. It is read as a slice.
 pub struct Cells<'a, T: Pod>(MutexGuard<'a, Contents<T>>);
 
 impl<T: Pod> Column<T> {
-    pub(crate) fn new(name: &str, cuts: Arc<Cuts>) -> Self {
-        Self { name: name.into(), contents: Arc::new(Mutex::new(Contents::new())), cuts }
+    pub(crate) fn new(name: &str, worker: WorkerId, cuts: Arc<Cuts>) -> Self {
+        let first = FirstSegment::of(name, worker);
+        Self { name: name.into(), contents: Arc::new(Mutex::new(Contents::new())), cuts, first }
     }
 
     /// An empty column that belongs to no engine and is never saved, for tests and benchmarks.
     pub fn detached() -> Self {
-        Self::new("", Arc::new(Cuts::new(Epoch(0))))
+        Self::new("", WorkerId(0), Arc::new(Cuts::new(Epoch(0))))
     }
 
     /// The elements. Lock them once for a batch, and do not keep them locked from one run to the next.
@@ -140,7 +144,7 @@ impl<T: Pod> Deref for Cells<'_, T> {
 impl<T: Pod + Send + Sync> Saveable for Column<T> {
     fn save_some(&self, epoch: Epoch, turn: usize, chunk: &mut ChunkWriter) -> Option<usize> {
         let saver = Saver { contents: &self.contents, cuts: &self.cuts, epoch };
-        saving::save_some(&self.name, saver, turn, chunk)
+        saving::save_some((&self.name, self.first), saver, turn, chunk)
     }
 
     fn restore(&self, Section { segment, mut items }: Section) -> Result<(), RestoreError> {
@@ -148,7 +152,8 @@ impl<T: Pod + Send + Sync> Saveable for Column<T> {
         let segment = segment.ok_or_else(|| unreadable("was saved as a map".into()))?;
         while !items.is_empty() {
             // Most of the work is unpacking, which needs no lock, so several threads can load one column.
-            let item = Item::read(segment, &mut items).map_err(|it| unreadable(it.to_string()))?;
+            let item = Item::read(self.first.own(segment), &mut items)
+                .map_err(|it| unreadable(it.to_string()))?;
             let mut contents = self.contents.lock();
             assert!(
                 contents.generation > 0 || contents.array.is_empty(),
@@ -167,7 +172,11 @@ impl<T: Pod + Send + Sync> Saveable for Column<T> {
     }
 
     fn clear(&self, segments: SegmentSet) -> Result<(), RollbackError> {
-        self.contents.lock().clear(segments);
+        let mut own = SegmentSet::NONE;
+        (0..SegmentSet::COUNT)
+            .filter(|&it| segments.contains(it))
+            .for_each(|it| own.insert(self.first.own(it)));
+        self.contents.lock().clear(own);
         Ok(())
     }
 

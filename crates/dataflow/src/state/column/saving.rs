@@ -9,14 +9,14 @@ use tidewater_progress::{Epoch, SegmentSet};
 
 use super::contents::{Contents, Saving};
 use super::item::{self, Item};
-use super::pages::{pages_of, position_of, segment_of};
+use super::pages::{FirstSegment, pages_of, position_of, segment_of};
 use super::span::{Old, Span};
 use crate::state::Cuts;
 use crate::state::chunk::ChunkWriter;
 
 /// See [`Saveable::save_some`](crate::state::Saveable::save_some).
 pub(super) fn save_some<T: Pod>(
-    name: &str,
+    (name, first_page): (&str, FirstSegment),
     saver: Saver<T>,
     turn: usize,
     chunk: &mut ChunkWriter,
@@ -30,15 +30,15 @@ pub(super) fn save_some<T: Pod>(
     let first = saving.cut.first_segment();
     while saving.next < SegmentSet::COUNT {
         let segment = (first + saving.next) % SegmentSet::COUNT;
-        let is_image = saving.cut.images().contains(segment);
-        if pages_of(segment, len).next().is_some() {
+        let (is_image, own) = (saving.cut.images().contains(segment), first_page.own(segment));
+        if pages_of(own, len).next().is_some() {
             if saving.next > turn || chunk.room() == 0 {
                 break;
             }
             if saving.items.is_empty() {
                 let nothing = Span::new(None, 0);
                 let changes = if is_image { &nothing } else { &*saving.changes };
-                saving.items = saver.items(segment, len, changes)?;
+                saving.items = saver.items(own, len, changes)?;
             }
             while let Some(item) = saving.items.pop_if(|_| chunk.room() > 0) {
                 chunk.add(name, segment, is_image, |bytes| bytes.extend(item));

@@ -25,7 +25,7 @@ type Chain = Vec<(Bytes, SegmentSet)>;
 impl<T: Pod + Send + Sync> Worker<T> {
     fn new(first_epoch: u64) -> Self {
         let (cuts, mut states) = (Arc::new(Cuts::new(Epoch(first_epoch))), States::default());
-        let column = Column::new("column", cuts.clone());
+        let column = Column::new("column", crate::WorkerId(0), cuts.clone());
         states.insert("column", column.clone());
         cuts.keep_undo(Epoch(0), usize::MAX);
         Self { cuts, states, column }
