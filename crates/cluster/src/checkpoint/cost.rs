@@ -99,6 +99,16 @@ pub(super) fn transfer_time(bytes: f64, bytes_per_second: Option<u64>) -> Durati
     bytes_per_second.map_or(Duration::ZERO, |rate| Duration::from_secs_f64(bytes / rate as f64))
 }
 
+/// How long as many members as a generation has would take to save in full.
+pub(super) fn full_save_time(
+    cx: &Context,
+    record: &GenerationRecord,
+    bytes_per_second: Option<u64>,
+) -> Duration {
+    let plan = SavePlan::of(cx, 1.0 / record.members.len() as f64);
+    plan.duration().max(transfer_time(plan.bytes as f64 * expansion(cx), bytes_per_second))
+}
+
 /// How long the members of a generation would take to fetch the checkpoint.
 pub(super) fn restore_time(
     cx: &Context,

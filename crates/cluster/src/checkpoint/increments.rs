@@ -41,6 +41,8 @@ pub(crate) struct Pressure {
     pub bytes_per_second: Option<u64>,
     /// The unsaved work, as a share of its limit.
     pub share_of_limit: f64,
+    /// Whether the generation that is to save is restoring or replaying, and has got further lately.
+    pub is_saver_recovering: bool,
 }
 
 #[derive(Default)]

@@ -9,7 +9,8 @@ use std::time::Duration;
 use tidewater_ledger::{Cut, GenerationRecord};
 use tidewater_progress::Epoch;
 
-use super::cost::SavePlan;
+use super::cost::full_save_time;
+use super::increments::Pressure;
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::Plan;
@@ -17,7 +18,7 @@ use crate::timing::{SAVE_DEADLINE, WAIT_FOR_SAVER};
 
 #[derive(Default)]
 pub(super) struct Laggard {
-    share_of_limit: f64,
+    pressure: Pressure,
     unreached: Option<Unreached>,
 }
 
@@ -31,8 +32,8 @@ struct Unreached {
 }
 
 impl Laggard {
-    pub fn follow(&mut self, cx: &Context, announcer: &Announcer, share_of_limit: f64) {
-        self.share_of_limit = share_of_limit;
+    pub fn follow(&mut self, cx: &Context, announcer: &Announcer, pressure: Pressure) {
+        self.pressure = pressure;
         self.unreached = self.find_unreached(cx, announcer);
     }
 
@@ -55,10 +56,12 @@ impl Laggard {
         since: Duration,
     ) -> bool {
         // Among hundreds of small machines, a full save would put the replica that serves behind too.
+        let Pressure { bytes_per_second, share_of_limit, .. } = self.pressure;
         let patience = match cx.ledger.grid().is_sparse() {
             true => SAVE_DEADLINE,
-            false => (SavePlan::of(cx, 1.0 / owner.members.len() as f64).duration())
-                .mul_f64((1.0 - self.share_of_limit).max(0.0)),
+            false => {
+                full_save_time(cx, owner, bytes_per_second).mul_f64((1.0 - share_of_limit).max(0.0))
+            }
         };
         announcer.is_covered(cx, owner.generation)
             && cx.now > since + patience.max(WAIT_FOR_SAVER) + cx.ledger.backoff()
@@ -86,7 +89,8 @@ impl Laggard {
             cx.state().unsaved_bulk_load().is_some() || cx.state().builds().fence.is_some();
         let is_far = 2 * latest.0.0 <= first.0.0 + cut.epoch.0
             && self.has_waited(cx, announcer, cx.generation(cut.generation)?, first.1);
-        let has_stalled = cx.now > latest.1 + SAVE_DEADLINE + cx.ledger.backoff();
+        let has_stalled = !self.pressure.is_saver_recovering
+            && cx.now > latest.1 + SAVE_DEADLINE + cx.ledger.backoff();
         ((is_far || has_stalled) && !is_needed).then_some(cut)
     }
 }

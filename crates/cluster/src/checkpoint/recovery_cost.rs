@@ -50,6 +50,8 @@ pub(super) struct Took {
     /// For how long the workers were seen to be busy, and the weight of the input that this accounts for.
     pub busy: Duration,
     pub seen_weight: u64,
+    /// Whether the cluster was behind with it.
+    pub was_behind: bool,
 }
 
 #[derive(Default)]
@@ -108,6 +110,16 @@ impl RecoveryCost {
         if self.computed.0 != epochs {
             self.computed = (epochs.clone(), weight_with_input(cx, epochs));
         }
+    }
+
+    /// What the computed epochs took after their closes.
+    pub fn after_closes(&self) -> Duration {
+        self.total.after_close
+    }
+
+    /// The same for some of them.
+    pub fn after_closes_of(&self, counts: impl Fn(Epoch, &Took) -> bool) -> Duration {
+        self.epochs.iter().filter(|it| counts(*it.0, it.1)).map(|it| it.1.after_close).sum()
     }
 
     /// For how long the workers have been busy. What the leader has not seen took as long as the rest, for

@@ -43,6 +43,8 @@ pub(crate) struct Demand {
     pub is_wanted: bool,
     /// A new generation will replay the epochs that close while it is saved, or has just replayed many.
     pub is_to_be_short: bool,
+    /// What the unsaved epochs took after their closes.
+    pub unsaved: Duration,
     /// The workers have been busy for long since the last one, however little the closes show of that.
     pub has_kept_workers_busy: bool,
     pub is_refused_by_disks: bool,
@@ -75,7 +77,7 @@ impl Scheduler {
     ) {
         self.attempts.follow(cx, space);
         self.increments.follow(cx, pressure);
-        self.laggard.follow(cx, announcer, pressure.share_of_limit);
+        self.laggard.follow(cx, announcer, pressure);
         self.unable_to_read = unable_to_read;
         let is_tight = space.slack_of_increment(cx, announcer).is_some()
             && (!space.may_fit_a_checkpoint(cx) || self.none_fits());
@@ -228,7 +230,7 @@ impl Scheduler {
             None => cx.config.checkpoints.replay_budget,
         };
         let holds_back_input = input_waits && state.retained_batch_bytes() > 0;
-        let is_due = |slack| is_wanted || is_due(cx, announcer, work_worth_saving, slack);
+        let is_due = |slack| is_wanted || is_due(cx, demand.unsaved, work_worth_saving, slack);
         if !holds_back_input && !slack.is_some_and(is_due) {
             return None;
         }
@@ -246,7 +248,7 @@ impl Scheduler {
 }
 
 /// Whether the epochs since the checkpoint call for another. A full one would leave `slack` on the disks.
-fn is_due(cx: &Context, announcer: &Announcer, work_worth_saving: Duration, slack: u64) -> bool {
+fn is_due(cx: &Context, unsaved: Duration, work_worth_saving: Duration, slack: u64) -> bool {
     let (state, every_epochs) = (cx.state(), cx.config.checkpoints.every_epochs);
     // A tiny state costs no more to save than the empty epochs do to keep.
     let is_needless = saved_bytes(cx) > LEAST_BYTES as u64
@@ -256,7 +258,7 @@ fn is_due(cx: &Context, announcer: &Announcer, work_worth_saving: Duration, slac
         false => (every_epochs, work_worth_saving),
     };
     state.open_epoch().next().0 - state.first_epoch().0 >= epochs
-        || announcer.cost_since_checkpoint() >= work
+        || unsaved >= work
         || state.retained_batch_bytes() >= input_worth_trimming(cx)
         // What the workers hold in memory may be all that is left of it.
         || state.unreadable_blobs() > 0

@@ -1,16 +1,17 @@
 //! Bounds the work that a failure would repeat, which is every epoch since the checkpoint.
 //!
 //! All of that work has a *limit*, which is what a bare majority could [repeat in time](RecoveryCost).
-//! Near the limit the checkpoint is hurried. **At the limit input waits for it, however long it takes.**
+//! The nearer the limit, the more [haste](super::haste) a checkpoint has. **At the limit input waits for it,
+//! however long it takes.**
 //!
-//! A cluster that is *behind*, because it is replaying or its epochs close faster than it computes them,
-//! would always be at the limit. So its input waits early, for a save that ends in good time.
+//! Faults that each undo a save would leave every recovery at the limit. So after a long replay input waits
+//! early, for a save that ends in good time. A cluster that is merely behind does not.
 //!
 //! A checkpoint needs a close, and a producer may not close an epoch until its input is in. So while none is
 //! being saved, **two more epochs are let in.** After that the timer closes an empty epoch for each attempt,
 //! or it is cut earlier.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -40,8 +41,6 @@ pub(crate) struct UnsavedWork {
     /// The first epoch that was not recorded, and the open one with the time at which it opened.
     unrecorded: Epoch,
     open: (Epoch, Duration),
-    /// What each computed epoch took, if that was long or the cluster was behind with it.
-    slow: BTreeMap<Epoch, Slow>,
     cost: RecoveryCost,
     /// The unsaved work as a share of its limit.
     share_of_limit: f64,
@@ -76,11 +75,6 @@ enum Arrival {
     Behind,
     /// The generation is older than this process, and may have computed everything long ago.
     Unknown,
-}
-
-struct Slow {
-    time: Duration,
-    was_behind: bool,
 }
 
 /// The wait for the next seal. Whatever it has found holds until then, through any failure.
@@ -122,7 +116,7 @@ impl UnsavedWork {
         let (first, open) = (cx.state().first_epoch(), cx.state().open_epoch());
         if self.wait.first != first {
             self.wait = Wait { first, ..Wait::default() };
-            (self.slow, self.share_of_limit) = (self.slow.split_off(&first), 0.0);
+            self.share_of_limit = 0.0;
             self.cost.saved_before(first);
         }
         if self.open.0 != open {
@@ -138,9 +132,8 @@ impl UnsavedWork {
         }
         if cx.state().checkpoints().closed_cut().is_some() && !self.wait.is_too_much {
             self.wait.is_too_much =
-                self.work_behind(cx).max(work_behind_the_saver(cx, announcer)) > LONGEST_UNSAVED;
-            self.wait.is_hurried |=
-                self.slow.values().map(|it| it.time).sum::<Duration>() > LONGEST_UNSAVED;
+                self.work_of_a_recovery(cx).max(self.work_behind_the_saver(cx, announcer))
+                    > LONGEST_UNSAVED;
         }
         self.wait.is_hurried |= self.wait.is_too_much;
         self.wait.is_in_vain |= self.wait.is_hurried && is_haste_futile(cx);
@@ -181,7 +174,7 @@ impl UnsavedWork {
         }
         let closed = self.speed.time_for(cx, front.epoch..self.open.0);
         let uncomputed = closed.max(self.cost.to_repeat(front.epoch)) + coming;
-        let work = (self.cost.work(cx) + uncomputed).max(work_behind_the_saver(cx, announcer));
+        let work = (self.cost.work(cx) + uncomputed).max(self.work_behind_the_saver(cx, announcer));
         Some(work.div_duration_f64(self.cost.limit(cx, cx.generation(front.generation)?)))
     }
 
@@ -206,7 +199,6 @@ impl UnsavedWork {
         let (generation, heard) = (record.generation, heard.max(state.first_epoch()).min(open));
         let Some(mut front) = self.front.take().filter(|it| cx.generation(it.generation).is_some())
         else {
-            self.slow.split_off(&heard);
             self.cost.lost_from(heard);
             self.wait.is_too_much |= first_epoch(record) == state.first_epoch()
                 && Plan::of(record).has_too_much_to_replay;
@@ -267,11 +259,8 @@ impl UnsavedWork {
         let is_paced_by_closes = front.arrival == Arrival::Overlapping && time <= USUAL_PERIOD / 2;
         let after_close = if is_paced_by_closes { time / 2 } else { time };
         let busy = front.busy.unwrap_or_default();
-        self.cost.add(Epoch(end.0 - 1), Took { after_close, busy, seen_weight });
-        if front.arrival != Arrival::InTime || time > USUAL_PERIOD {
-            let was_behind = front.arrival == Arrival::Behind;
-            self.slow.insert(Epoch(end.0 - 1), Slow { time, was_behind });
-        }
+        let was_behind = front.arrival == Arrival::Behind;
+        self.cost.add(Epoch(end.0 - 1), Took { after_close, busy, seen_weight, was_behind });
     }
 
     fn follow_save(&mut self, cx: &Context) {
@@ -297,19 +286,30 @@ impl UnsavedWork {
         }
     }
 
-    /// How long the unsaved work would take that the cluster has not kept up with.
-    fn work_behind(&self, cx: &Context) -> Duration {
-        if self.front.as_ref().is_none_or(|it| it.arrival == Arrival::Unknown) {
+    /// How long the unsaved work would take that a recovery has replayed, or has fallen behind with.
+    fn work_of_a_recovery(&self, cx: &Context) -> Duration {
+        let has_replayed = |it: &GenerationRecord| Plan::of(it).live_from > self.wait.first;
+        if self.front.as_ref().is_none_or(|it| it.arrival == Arrival::Unknown)
+            || !cx.generations().all(has_replayed)
+        {
             return Duration::ZERO;
         }
-        let has_replayed =
-            |it: &GenerationRecord| Plan::of(it).live_from > cx.state().first_epoch();
-        if !cx.generations().all(has_replayed) {
-            return Duration::ZERO;
+        self.cost.after_closes_of(|_, it| it.was_behind) + self.backlog(cx) + self.coming(cx)
+    }
+
+    /// How long a replay would take, if the replica that is to save an increment has fallen behind. Among
+    /// hundreds of small machines it may never catch up, though another replica serves on time. An epoch
+    /// takes about twice as long to replay as it took after its close.
+    fn work_behind_the_saver(&self, cx: &Context, announcer: &Announcer) -> Duration {
+        let increment = cx.state().pending_checkpoint().filter(|it| it.is_increment());
+        let saver = increment.and_then(|it| cx.generation(it.cut().generation));
+        let is_behind = saver.is_some_and(|it| {
+            !announcer.keeps_up(cx, it) && announcer.is_covered(cx, it.generation)
+        });
+        match is_behind && cx.ledger.grid().is_sparse() {
+            true => 2 * self.cost.after_closes(),
+            false => Duration::ZERO,
         }
-        let computed: Duration =
-            self.slow.values().filter(|it| it.was_behind).map(|it| it.time).sum();
-        computed + self.backlog(cx) + self.coming(cx)
     }
 
     /// Input for epochs that have not closed counts as far as it has come faster than it can be computed.
@@ -334,6 +334,14 @@ impl UnsavedWork {
         self.speed.time_for(cx, epochs)
     }
 
+    /// What the computed epochs that follow the checkpoint, and any later `cut`, took after their closes.
+    pub fn after_closes(&self, cut: Option<Epoch>) -> Duration {
+        match cut {
+            Some(cut) => self.cost.after_closes_of(|epoch, _| epoch > cut),
+            None => self.cost.after_closes(),
+        }
+    }
+
     /// The unsaved work as a share of its limit.
     pub fn share_of_limit(&self) -> f64 {
         self.share_of_limit
@@ -342,7 +350,7 @@ impl UnsavedWork {
     /// Whether there is so much work since the checkpoint that another is due.
     pub fn is_due(&self, cx: &Context) -> bool {
         let uncomputed = self.front.as_ref().map_or(self.wait.first, |front| front.epoch);
-        let computed: Duration = self.slow.values().map(|it| it.time).sum();
+        let computed = self.cost.after_closes();
         self.wait.is_hurried
             || self.is_at_limit()
             || self.share_of_limit > HURRIED_FROM
@@ -357,8 +365,7 @@ impl UnsavedWork {
     /// Whether the unsaved epochs have taken too long, and nothing has happened since that would save them.
     /// Near the limit they wait only for a timer's close that will come before a replay could end.
     pub fn is_stranded(&self, cx: &Context) -> bool {
-        let (work, opened_at) =
-            (self.slow.values().map(|it| it.time).sum::<Duration>(), self.open.1);
+        let (work, opened_at) = (self.cost.after_closes(), self.open.1);
         let record = self.front.as_ref().and_then(|it| cx.generation(it.generation));
         let is_near_the_limit =
             record.is_some_and(|it| work > self.cost.limit(cx, it).mul_f64(HURRIED_FROM));
@@ -423,19 +430,5 @@ impl UnsavedWork {
     pub fn most_ahead(&self, cx: &Context) -> u64 {
         let least = cx.config.checkpoints.every_bytes_per_node.saturating_mul(cx.voters().into());
         self.speed.bytes_within(cx, LONGEST_UNSAVED).map_or(u64::MAX, |bytes| bytes.max(least))
-    }
-}
-
-/// How long a replay would take, if the replica that is to save an increment has fallen behind. Among
-/// hundreds of small machines it may never catch up, though another replica serves on time. An epoch
-/// takes about twice as long to replay as it took after its close.
-fn work_behind_the_saver(cx: &Context, announcer: &Announcer) -> Duration {
-    let increment = cx.state().pending_checkpoint().filter(|it| it.is_increment());
-    let saver = increment.and_then(|it| cx.generation(it.cut().generation));
-    let is_behind = saver
-        .is_some_and(|it| !announcer.keeps_up(cx, it) && announcer.is_covered(cx, it.generation));
-    match is_behind && cx.ledger.grid().is_sparse() {
-        true => 2 * announcer.cost_since_checkpoint(),
-        false => Duration::ZERO,
     }
 }

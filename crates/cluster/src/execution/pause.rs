@@ -11,13 +11,13 @@
 //! *lapses*, and so does the wait for an earlier save, if they leave no room for more. A member cuts
 //! only while it is paused, and gives up a cut that is planned too late.
 
-use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tidewater_dataflow::Engine;
 use tidewater_ledger::Cut;
 use tidewater_progress::{Epoch, Generation};
 
+use crate::checkpoint::UnsavedWork;
 use crate::config::planted;
 use crate::context::{Context, Waiter};
 use crate::timing::{
@@ -33,10 +33,8 @@ pub(super) struct Pause {
     harmless_at: Duration,
     /// The last pause that lapsed, and when its cut may next be given up.
     lapsed: Option<(Epoch, Duration)>,
-    /// The closed epoch that this member is working on, and since when.
-    working_on: Option<(Epoch, Duration)>,
-    /// What each complete epoch since the checkpoint took.
-    took: BTreeMap<Epoch, Duration>,
+    /// The first epoch that was not complete at the last step.
+    unfinished: Option<Epoch>,
     /// The last time that an epoch was completed, or a checkpoint was being saved.
     busy_at: Duration,
 }
@@ -77,12 +75,15 @@ impl Pause {
     pub fn advance(
         &mut self,
         cx: &Context,
-        engine: &Engine,
+        (engine, unsaved): (&Engine, &UnsavedWork),
         (unfinished, unclosed): (Epoch, Epoch),
         is_cramped: bool,
         close_at: Duration,
     ) {
-        self.measure(cx, unfinished);
+        let has_completed = self.unfinished.replace(unfinished).is_some_and(|it| it < unfinished);
+        if has_completed || cx.state().checkpoints().closed_cut().is_some() {
+            self.busy_at = cx.now;
+        }
         let last = cx.state().checkpoints().last_closed_if_unsaved();
         if self.after.is_some() && self.after != last {
             self.end(engine);
@@ -104,8 +105,7 @@ impl Pause {
             // Batches do not wait in case the checkpoint that is being saved should fail.
             let covered =
                 cx.state().checkpoints().closed_cut().filter(|_| has_batch).map(|cut| cut.epoch);
-            let unsaved = self.took.iter().filter(|(epoch, _)| Some(**epoch) > covered);
-            let is_much = unsaved.map(|(_, took)| took).sum::<Duration>() > LONGEST_UNSAVED;
+            let is_much = unsaved.after_closes(covered) > LONGEST_UNSAVED;
             // That close would end the pause before any offer, with the whole epoch still to compute.
             // Closes come early or late for a while after any stall.
             let is_close_near = close_at.abs_diff(cx.now) < WAIT_FOR_CLOSE;
@@ -139,23 +139,6 @@ impl Pause {
         self.is_offered = false;
         if self.after.take().is_some() {
             engine.resume(false);
-        }
-    }
-
-    fn measure(&mut self, cx: &Context, unfinished: Epoch) {
-        let (first, open) = (cx.state().first_epoch(), cx.state().open_epoch());
-        if let Some((epoch, since)) = self.working_on.take_if(|(epoch, _)| *epoch < unfinished) {
-            self.took.insert(epoch, cx.now - since);
-            self.busy_at = cx.now;
-        }
-        if unfinished < open {
-            self.working_on.get_or_insert((unfinished, cx.now));
-        }
-        while self.took.first_key_value().is_some_and(|(&epoch, _)| epoch < first) {
-            self.took.pop_first();
-        }
-        if cx.state().checkpoints().closed_cut().is_some() {
-            self.busy_at = cx.now;
         }
     }
 }

@@ -188,6 +188,7 @@ fn next_for_checkpoints(
     let demand = Demand {
         is_to_be_short: follows_long_replay
             || change.is_some_and(|it| it.awaits_short_increment(situation)),
+        unsaved: unsaved.after_closes(None),
         has_kept_workers_busy: unsaved.has_kept_workers_busy(cx),
         is_wanted: change.is_some_and(|it| it.awaits_checkpoint(situation))
             || unsaved.is_due(cx)

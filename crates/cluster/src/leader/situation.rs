@@ -27,7 +27,11 @@ impl Situation<'_> {
     }
 
     pub fn pressure(self) -> Pressure {
+        let pending = self.cx.state().pending_checkpoint();
+        let saver = pending.and_then(|it| self.cx.generation(it.cut().generation));
+        let recovering = saver.and_then(|it| self.detector.find_member(it, |it| it.is_recovering));
         Pressure {
+            is_saver_recovering: recovering.is_some(),
             bytes_per_second: self.detector.bytes_per_second(),
             share_of_limit: self.unsaved.share_of_limit(),
         }

@@ -1,7 +1,11 @@
 //! A handover to another build ends the workers only once the disks have shown that they can do without.
 
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
 use tidewater_cluster::ledger::{self, Availability, Build, NewBuild, Resize, Stage};
 use tidewater_cluster::{Config, DiskRequest, Failure, Reply};
+use tidewater_progress::Epoch;
 
 use crate::world::World;
 use crate::{job, seconds};
@@ -260,4 +264,33 @@ fn after_a_plain_upgrade_no_node_is_ready_until_the_trial_has_passed() {
         world.run_for(seconds(3));
         assert_eq!(ready(&world), nodes as usize);
     }
+}
+
+/// A long replay has several cuts, and none whose digest is not the recorded one can be sealed.
+#[test]
+fn a_changed_job_replays_past_the_cuts_at_which_its_digests_differ() {
+    let fails = Arc::new(AtomicBool::new(false));
+    let mut world = World::running(job::failing_while(fails.clone()), 3, |config| {
+        config.checkpoints.every_bytes_per_node = 200;
+    });
+    (0..3).for_each(|node| world.hang_saves(node, true));
+    for _ in 0..8 {
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(11));
+    }
+    fails.store(true, Ordering::Relaxed);
+    let failed = world.send_epoch(0);
+    world.run_until(|world| world.node(0).ledger().state().builds().is_fenced(failed));
+    ask(&mut world, JOB_CHANGE).unwrap();
+    world.run_until(|world| world.node(0).status().builds.build == JOB_CHANGE.build);
+    assert!(world.node(0).status().checkpoint.is_none());
+
+    world.build.0 = JOB_CHANGE.build;
+    (0..3).for_each(|node| world.kill(node));
+    for node in 0..3 {
+        world.hang_saves(node, false);
+        world.start_running(node, job::differing_in(Epoch(0)..Epoch(7)));
+    }
+    world.run_until(|world| world.node(0).status().checkpointing.is_some_and(|it| it.0 < 5));
+    world.run_until(|world| world.node(0).announcements().get(failed).is_some());
 }

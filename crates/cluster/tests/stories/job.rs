@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
@@ -138,6 +139,20 @@ pub fn failing_while(fails: Arc<AtomicBool>) -> Dataflow {
         let fails = fails.clone();
         scope.epoch_starts().unary::<()>("fail", Watch::Nothing, move |input, _, _| {
             input.for_each(|_| assert!(!fails.load(Ordering::Relaxed), "by chance"));
+        });
+    })
+}
+
+/// The plain job, whose digest is another in these `epochs`.
+pub fn differing_in(epochs: Range<Epoch>) -> Dataflow {
+    Arc::new(move |scope: &Scope| {
+        counting_by(1)(scope);
+        let Range { start, end } = epochs;
+        scope.epoch_starts().unary::<()>("differ", Watch::Nothing, move |input, _, step| {
+            for (capability, _) in input.by_ref() {
+                let [begins, ends] = [start, end].map(|it| u64::from(it == capability.epoch()));
+                step.add_to_digest(&capability, begins.wrapping_sub(ends));
+            }
         });
     })
 }
