@@ -194,6 +194,35 @@ fn a_replica_that_a_slow_save_has_put_behind_keeps_the_chain() {
     assert_eq!((sealed(&world).cut().generation, sealed(&world).is_increment()), (owner, true));
 }
 
+/// Whether the owner of the chain saves the next checkpoint, if it stands still for so long under input.
+fn keeps_the_chain_through(stall: Duration) -> bool {
+    let mut world = with_cargo(6, |config| {
+        with_two_replicas(config);
+        config.checkpoints.every_epochs = 4;
+    });
+    steady_epochs(&mut world, 6);
+    world.run_until(|world| state(world).checkpoints().closed_cut().is_none());
+    let (slow, cut, end) = (follower(&world, true), sealed(&world).cut(), world.now + stall);
+    world.slow_down(slow, u64::MAX, 1);
+    while sealed(&world).cut() == cut {
+        if world.now >= end {
+            world.slow_down(slow, 1, 1);
+        }
+        assert!(world.now < end + seconds(5), "nothing is saved");
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(1) / 5);
+    }
+    let has_kept = sealed(&world).cut().generation == cut.generation;
+    assert_eq!((sealed(&world).is_increment(), world.now >= end), (has_kept, has_kept));
+    has_kept
+}
+
+#[test]
+fn a_replica_that_lags_keeps_the_chain_for_a_while_and_then_holds_up_no_save() {
+    assert!(keeps_the_chain_through(seconds(3)));
+    assert!(!keeps_the_chain_through(seconds(8)));
+}
+
 #[test]
 fn on_a_grid_input_does_not_outrun_the_replica_that_saves() {
     let mut world = with_cargo(6, |config| {

@@ -294,6 +294,28 @@ fn workers_that_are_behind_do_not_rest_while_they_save() {
     world.finish_epochs(0, 1);
 }
 
+/// Two nodes of three repeat 16 s of work in time.
+#[test]
+fn a_cluster_that_is_merely_behind_takes_input_up_to_the_limit() {
+    let mut world = with_chores(with_slow_saves);
+    (0..3).for_each(|node| world.slow_saves(node, seconds(15)));
+    load_and_wait(&mut world, 3);
+    while world.node(0).ledger().state().checkpoints().closed_cut().is_none() {
+        load_and_wait(&mut world, 3);
+    }
+    let began = world.now;
+    while unsaved(&world) < 42 {
+        load(&mut world, 1, 3);
+    }
+    assert!(world.now < began + seconds(3), "input waited for {:?}", world.now - began);
+    assert_eq!(world.node(0).admission(), Ok(()));
+    while world.node(0).admission().is_ok() {
+        assert!(unsaved(&world) <= MOST_UNSAVED);
+        load(&mut world, 1, 1);
+    }
+    assert_eq!(world.node(0).admission(), Err(Backpressure::Unsaved));
+}
+
 #[test]
 fn a_load_waits_for_saves_that_take_8_s() {
     expect_little_unsaved(&mut load_while_each_chunk_takes(seconds(2)));
