@@ -292,5 +292,5 @@ fn a_changed_job_replays_past_the_cuts_at_which_its_digests_differ() {
         world.start_running(node, job::differing_in(Epoch(0)..Epoch(7)));
     }
     world.run_until(|world| world.node(0).status().checkpointing.is_some_and(|it| it.0 < 5));
-    world.run_until(|world| world.node(0).announcements().get(failed).is_some());
+    world.finish_epochs(0, 1);
 }

@@ -304,7 +304,7 @@ fn a_cluster_that_is_merely_behind_takes_input_up_to_the_limit() {
         load_and_wait(&mut world, 3);
     }
     let began = world.now;
-    while unsaved(&world) < 42 {
+    while unsaved(&world) < 45 {
         load(&mut world, 1, 3);
     }
     assert!(world.now < began + seconds(3), "input waited for {:?}", world.now - began);
