@@ -24,7 +24,8 @@ increment all use that one log.
   costs no bytes, and smaller ones spread a small column over more segments.
 - **A column's first page is in a segment that its name and its worker choose.** At first it was always in segment 0, so
   the first two images saved every short column whole. With 512 simulated workers the first increment was two thirds of
-  a full save and took 16 epochs, and the leader took the state for 60% larger than it was. It is now 8%, and takes five.
+  a full save and took 16 epochs, and the leader took the state for 60% larger than it was. It is now 8%, and takes
+  five.
 - **A column of over 2 MiB is a mapping of its own,** and grows by `mremap`. Going from 1 to 2 GiB took 0.4 ms. A `Vec`
   under mimalloc is copied. Reserving all 2^32 elements at the start would have been simpler, but takes 128 GiB of
   address space for one column, which `ulimit -v` or strict overcommit refuses. Those two were argued, and not measured.

@@ -25,8 +25,8 @@ a change.
    the shard. A late load of a chain of 20,000 accounts leaves under 6 bytes an account.
 6. **A reader changes no saved state.** If a feed is read before the next epoch has begun, it is kept beside the journal
    as a cache. A change from a reader's thread could fall on both sides of a cut.
-7. **The list of hubs takes three passes.** The first gives a degree that the last of the list must have, and a histogram
-   of ghosts' degrees. The second names the accounts that could reach it, and the third adds up only theirs.
+7. **The list of hubs takes three passes.** The first gives a degree that the last of the list must have, and a
+   histogram of ghosts' degrees. The second names the accounts that could reach it, and the third adds up only theirs.
 
 ## What it costs
 
@@ -45,9 +45,9 @@ These are `ordinary` graphs at scale 0.016 on 8 workers, so a worker is as large
 
 **That is 0.8 to 1.1 µs and 79 bytes, and a miss.** Noting comes on top, and was 2.4% of the workers' profile. A
 checkpoint also saves its own epoch's journal unsealed, and the next saves it again. Sealing is one step, as an epoch
-opens. That is 3 to 5 ms for a worker of this size. With 40 workers on real machines it was 75 to 105 ms, which is on the
-path when the job is behind. Two fifths of it could be done while the shard waits for its verdicts. On 16 real machines,
-a build from before the changes below spent 15% of the workers' CPU here.
+opens. That is 3 to 5 ms for a worker of this size. With 40 workers on real machines it was 75 to 105 ms, which is on
+the path when the job is behind. Two fifths of it could be done while the shard waits for its verdicts. On 16 real
+machines, a build from before the changes below spent 15% of the workers' CPU here.
 
 | Change | Result, in µs a change on seeds 203 and 40710 |
 |---|---|
@@ -95,9 +95,10 @@ This is a fresh seed, 77031, at the same scale. Each cell is the worse of two ru
 ## Wrong guesses
 
 - We counted two or three slots a change. Moves and ghosts make it four to six.
-- We took the feed for a small part. It has more rows than the epoch has changes, with segments too, and is half the cost.
-- We listed a load's feed, as segments did. It is sealed in the next epoch, so the first increment after a load was nearly
-  a second full save: 12 GB after 12.6 on 24 real machines.
+- We took the feed for a small part. It has more rows than the epoch has changes, with segments too, and is half the
+  cost.
+- We listed a load's feed, as segments did. It is sealed in the next epoch, so the first increment after a load was
+  nearly a second full save: 12 GB after 12.6 on 24 real machines.
 - We first counted a giant's stayers by a pass over every port, after the close. The stage after solving now carries
   those counts from epoch to epoch.
 

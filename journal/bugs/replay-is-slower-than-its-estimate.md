@@ -32,6 +32,7 @@ limit sets aside at most 10. The patch also fails ten of the stories in `unsaved
 **Two tests conflict.** `no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute` requires that these same machines
 reach 60 unsaved epochs. So no limit can pass both it and the test below. Only a quicker restore and replay could.
 
-**With ghosts** these machines recover in 26.0 s, and save in 53 epochs. The estimate is as wrong as it was: machines six and seven times as slow take 42.7 and 48.9 s, with 62 epochs unsaved. Both tests now have the first.
+**With ghosts** these machines recover in 26.0 s, and save in 53 epochs. The estimate is as wrong as it was: machines
+six and seven times as slow take 42.7 and 48.9 s, with 62 epochs unsaved. Both tests now have the first.
 
 **Test.** `known_bug_machines_that_are_busy_with_packets_replay_for_longer_than_is_estimated`
