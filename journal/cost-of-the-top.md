@@ -86,7 +86,7 @@ Fewer shards do not help: a link between strangers crosses 15 shards in 93 cases
 
 ## Awkward shapes
 
-SHAPES
+These have yet to be compared.
 
 ## Repeating this
 

@@ -115,7 +115,7 @@ impl Graph<'_> {
             0 => {
                 ((it.ends[0] == far) | (it.ends[1] == far)).then_some(u32::from(it.ends[0] != far))
             }
-            ..=SCANNED => Some(lists::scan(self.room(it), far)).filter(|&at| at < it.ends[1]),
+            1..=SCANNED => Some(lists::scan(self.room(it), far)).filter(|&at| at < it.ends[1]),
             class => {
                 let table = self.room(it);
                 Some(lists::probe(table, far, class)).filter(|&at| table[at as usize] != 0)
