@@ -67,13 +67,12 @@ reaches the limit at once. It is meant for a backlog that grows slowly, which we
 - **Saving more seldom** gains little, since redo logs add up. It matters only where the fewest images outweigh the
   changes.
 
-## Why it has not shipped
+## What held it back
 
-It fails the guard on 128 slow machines. The median falls to 179 ms, with 12 saves in place of 7, and every epoch but
-one takes under 250 ms. But epoch 49 takes 343, against a bound of 300. That epoch had no extra round. An increment of
-1.3 GB was being sent across its close, and storing, solving and announcing were all slow. We suspect that the members'
-budgets overshoot together at the slowest machine, but have not shown it. All the other Rust tests passed with the
-patch, and so did the reproductions, the checker and [an independent test](outside-check-of-working-ahead.md).
+It failed the guard on 128 slow machines. The median fell to 179 ms, but epoch 49 took 343, against a bound of 300. An
+increment of 1.3 GB was being sent across its close. [The cause](saving-in-step.md#the-problem) was in the simulator,
+whose budgets never bound. The patch passed the reproductions, the checker and
+[an independent test](outside-check-of-working-ahead.md).
 
 ## What is left
 
