@@ -73,7 +73,21 @@ On 32 such machines at scale 0.1, with seed 4:
 The stalls miss the aim of 10 s. A backlog counts as cleared when the announcements have caught up, and a save may still
 be under way.
 
-NEWJOB
+### With ghosts
+
+These are single runs with the same flags, at the simulator's usual load for their size. There is no run from before.
+
+| Machines | Run | Result |
+|--:|---|---|
+| 32 | 80 epochs, seeds 1 to 4 | No input waited. The checkpoint was at most 15, 51, 16 and 20 epochs old, and the worst epoch took 231 ms. |
+| 32 | A backlog of 20 epochs, seed 4 | Cleared in 10 s, and no input waited |
+| 32 | 15 are frozen | **Never caught up,** and was 98 epochs behind after 150 s. Input waited for saves. |
+| 128 | 16 are frozen | A stall of about 15 s. **It had not caught up** when we ended the run, some 70 epochs later. |
+| 128 | 63 are frozen | A stall of about 17 s. **A batch then timed out,** which ends a run. |
+
+**The next bottleneck is the last member of each save.** With 16 frozen, 98% of the workers were saved in about half of
+a save's time, and input then waited for the rest. Each member sends 2.3 times its own state or more, however slow it
+is, and the top's worker has about an eighth of an increment.
 
 ## What failed
 
