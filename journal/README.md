@@ -93,6 +93,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [rolling-upgrades](rolling-upgrades.md) | Try a new build as a shadow of the old one, and raise one format for disk and wire only when every node has it. |
 | [running-ahead](running-ahead.md) | Beginning an epoch at its first commit gains 10 ms. It is built, and not yet in the product. |
 | [salvage](salvage.md) | When most disks are lost, say so, and make a new cluster offline from what can be decoded. |
+| [saving-in-step](saving-in-step.md) | Let a save take more of each epoch as unsaved work grows, keep the chain with an owner that lags, and make input wait early only after a failure. |
 | [saving-on-small-machines](saving-on-small-machines.md) | Keep the chain with a replica that saving has slowed, and give slow increments fewer images and larger blobs. |
 | [shared-relays](shared-relays.md) | Share relays among writers, gather replies by the quorum, and pace entries and probes. |
 | [slow-disks](slow-disks.md) | Give an election no deadline, and back off every other wait for the disks. |
@@ -149,6 +150,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [changes-beside-compaction](changes-beside-compaction.md) | An epoch's changes no longer wait for its moves, and moves cost less. They are no fewer, because no rule that we tried made fewer moves pay. |
 | [converting-segments](converting-segments.md) | A frozen crate decodes the released blocks, and the job sends their links to the shards before the next epoch opens. |
 | [cost-of-a-change](cost-of-a-change.md) | Keep the huge pages, handle an open epoch's messages in instalments, and prefetch in bursts. |
+| [cost-of-the-top](cost-of-the-top.md) | The top's thread costs about half of what the first port did, by many small steps. That misses the aim of 0.1 s an epoch by a factor of three or more, and no cheap way to split it was found. |
 | [deputies](deputies.md) | Have 64 workers hold back one account's flood of changes, so that its owner handles only the first few. |
 | [fast-rings](fast-rings.md) | Keep small rings whole in one place, and large ones as ranked trees under a handle. |
 | [fewer-cache-misses](fewer-cache-misses.md) | Tables that are searched in one cache line, and true prefetches, took 28% off the job's CPU for `payments` and 12% for `identity`. |

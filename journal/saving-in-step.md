@@ -5,14 +5,14 @@ lags, and make input wait early only after a failure.
 
 ## The problem
 
-[On 128 real machines](cheaper-replicas-on-machines.md#how-the-runs-fell-behind), input waited for saves for 8 to 18 s at
-a time. The checkpoint trailed the announcements by 30 epochs, while the machines were half idle.
+[On 128 real machines](cheaper-replicas-on-machines.md#how-the-runs-fell-behind), input waited for saves for 8 to 18 s
+at a time. The checkpoint trailed the announcements by 30 epochs, while the machines were half idle.
 
 The simulator showed none of that, and one epoch of its guard took 343 ms with [fewer images](catching-up.md). **Both
 had one cause.** A timed run scales the sizes of chunks by its weight, but did not scale the 128 KiB that a member may
 always have on its way. At a weight of 1,024 that stood for 128 MiB. So no budget ever bound, and each member had four
-whole chunks in flight as the idle window ended. With that floor scaled and no other change, the guard's worst epoch took
-203 ms. We had suspected that the budgets overshoot together, and they were not there at all.
+whole chunks in flight as the idle window ended. With that floor scaled and no other change, the guard's worst epoch
+took 203 ms. We had suspected that the budgets overshoot together, and they were not there at all.
 
 With budgets that bind, noisy machines showed the real pattern. Saves took 15, 25 and 26 epochs in turn, and the
 checkpoint was up to 50 epochs old. There were three causes.
@@ -26,10 +26,10 @@ checkpoint was up to 50 epochs old. There were three causes.
 
 ## What we changed
 
-- **Haste follows the one estimate.** From a quarter of the limit a member may keep a queue across a close. It grows from
-  40 to 750 ms. This replaces three priorities, the line to a deadline, and the rule for a save behind a backlog.
-- **The budget asks for room for a compressed chunk.** It had asked for the size before compression, which is about twice
-  that, and so seldom had a second chunk on its way. We did not time this alone.
+- **Haste follows the one estimate.** From a quarter of the limit a member may keep a queue across a close. It grows
+  from 40 to 750 ms. This replaces three priorities, the line to a deadline, and the rule for a save behind a backlog.
+- **The budget asks for room for a compressed chunk.** It had asked for the size before compression, which is about
+  twice that, and so seldom had a second chunk on its way. We did not time this alone.
 - **The owner always gets its cut,** and its restore gets the same haste. It loses the chain once it has been waited for
   as long as a full save would take. This replaces the rules for an owner that is behind, excused or may catch up.
 - **Input waits early only after a failure,** and for a saver that is behind among hundreds of nodes.
@@ -82,10 +82,10 @@ These are single runs with the same flags, at the simulator's usual load for the
 | 32 | 80 epochs, seeds 1 to 4 | No input waited. The checkpoint was at most 15, 51, 16 and 20 epochs old, and the worst epoch took 231 ms. |
 | 32 | A backlog of 20 epochs, seed 4 | Cleared in 10 s, and no input waited |
 | 32 | 15 are frozen | **Never caught up,** and was 98 epochs behind after 150 s. Input waited for saves. |
-| 128 | 16 are frozen | A stall of about 15 s. **It had not caught up** when we ended the run, some 70 epochs later. |
-| 128 | 63 are frozen | A stall of about 17 s. **A batch then timed out,** which ends a run. |
+| 128 | 16 are frozen | A stall of 16 to 17 s. **It was still 17 epochs behind** when we ended the run, 70 s later. |
+| 128 | 63 are frozen | A stall of 16 to 17 s. **A batch then timed out,** which ends a run. |
 
-**The next bottleneck is the last member of each save.** With 16 frozen, 98% of the workers were saved in about half of
+**The next bottleneck is the last member of each save.** With 16 frozen, 97% of the workers were saved in about half of
 a save's time, and input then waited for the rest. Each member sends 2.3 times its own state or more, however slow it
 is, and the top's worker has about an eighth of an increment.
 
@@ -108,9 +108,9 @@ is, and the top's worker has about an eighth of an increment.
   bytes. With many small replicas, each member of the owner sends that many times as much. A slow member could
   [have others code its chunks](saving-on-small-machines.md#not-taken), which would spare it over half.
 - **A bare majority of 128 cannot keep up.** Every majority must be able to read what is stored, and the next may share
-  only two nodes with this one. So with 65 left, each byte is sent 32 times. At scale 1 the input alone is then over 1 GB
-  a second, and checkpoints ten times that. Coding for the survivors alone would narrow the promise.
+  only two nodes with this one. So with 65 left, each byte is sent 32 times. At scale 1 the input alone is then over 1
+  GB a second, and checkpoints ten times that. Coding for the survivors alone would narrow the promise.
 - **Bytes.** With ghosts, 24 real machines sent 440 bytes of checkpoints for a change, which misses the aim of 250. Each
-  increment has two images and the open journal, whatever its length, so fewer and longer ones should save about a sixth.
-  That is arithmetic. The first increment was also as large as the state, since it held the load's feed. That feed is now
-  made when it is read.
+  increment has two images and the open journal, whatever its length, so fewer and longer ones should save about a
+  sixth. That is arithmetic. The first increment was also as large as the state, since it held the load's feed. That
+  feed is now made when it is read.
