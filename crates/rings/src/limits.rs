@@ -8,6 +8,8 @@ pub struct Limits {
     pub hub: u32,
     /// A new link merges a tree of up to so many vertices into its neighbour at once.
     pub small: u32,
+    /// The same, above the shards.
+    pub top_small: u32,
     /// A shard's tree takes in no other's vertices once it has so many vertices and links.
     pub full: u32,
     /// The same, at the top.
@@ -39,7 +41,8 @@ impl Default for Limits {
     fn default() -> Self {
         Self {
             hub: 512,
-            small: 512,
+            small: 32,
+            top_small: 512,
             full: 1 << 22,
             top_full: 1 << 19,
             giant: 256,
@@ -60,9 +63,11 @@ impl Limits {
     /// Random limits, so low that a graph of a few dozen accounts takes every path. For tests.
     pub fn tiny(random: &mut fastrand::Rng) -> Self {
         let mut one_of = |choices: &[u32]| choices[random.usize(..choices.len())];
+        let (hub, small) = (one_of(&[1, 2, 4, 8, 512]), one_of(&[0, 1, 3, 32]));
         Self {
-            hub: one_of(&[1, 2, 4, 8, 512]),
-            small: one_of(&[0, 1, 3, 32]),
+            hub,
+            small,
+            top_small: small,
             full: one_of(&[4, 40, 200, 1 << 22]),
             top_full: one_of(&[4, 40, 200, 1 << 19]),
             giant: one_of(&[2, 5, 16, 256]),
