@@ -7,7 +7,7 @@ subscription opens until a node has found the last chain that we heard in its ow
 
 import json
 import time
-from collections.abc import Generator, Iterator
+from collections.abc import Callable, Generator, Iterator
 from dataclasses import dataclass, fields
 from datetime import datetime
 
@@ -63,7 +63,7 @@ class History:
         while time.monotonic() < until:
             response, opened_by = self._open(start, after, until), this_process()
             try:
-                for announcement in _read(response, until):
+                for announcement in _read(self._nodes.reader_of(response), until):
                     self._nodes.check_cluster(announcement.cluster)
                     if start not in (None, announcement.epoch):
                         break
@@ -128,11 +128,11 @@ class History:
         return bool(status["open_epoch"] <= epoch)
 
 
-def _read(response: urllib3.BaseHTTPResponse, until: float) -> Iterator[Announcement]:
+def _read(read: Callable[[], bytes], until: float) -> Iterator[Announcement]:
     unread = b""
     heard = time.monotonic()
     while time.monotonic() < min(until, heard + LONGEST_SILENCE):
-        if not (chunk := response.read1(1 << 16)):
+        if not (chunk := read()):
             return
         *lines, unread = (unread + chunk).split(b"\n")
         for line in lines:

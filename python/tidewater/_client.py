@@ -81,9 +81,9 @@ class Ring:
 class Client:
     """A connection to a cluster through any of its nodes. Threads and processes may share it.
 
-    A request moves to another node when one fails or is silent for `quiet` seconds, and gives up
-    after `stall_timeout` seconds without progress. Batches go at the rate that the cluster can
-    take.
+    A request moves to another node when one fails or falls silent, which takes at most `quiet`
+    seconds, and gives up after `stall_timeout` seconds without progress. Batches go at the rate
+    that the cluster can take.
     With `ca`, the path of the cluster's ``ca.pem``, it uses TLS. A `token` needs that.
     """
 

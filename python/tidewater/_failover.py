@@ -4,16 +4,20 @@ A batch is left with a node for as long as that node says that it is working on 
 elsewhere would only add to the load. The stall timeout runs only while nothing makes progress.
 But the input may be all other producers', and this batch's connection dead, so a batch that has had
 no reply for a whole stall timeout is sent again, and then after twice as long each time.
+
+A node whose reply is later than usual is probed. It is left if it ignores that, or says that it is out of touch.
+Once every node has been tried, the fault is likelier the cluster's, and each gets longer.
 """
 
 import json
 import math
 import os
 import random
-import threading
+import socket
 import time
-from collections.abc import Sequence
-from concurrent.futures import Future, wait
+from collections.abc import Callable, Sequence
+from concurrent.futures import FIRST_COMPLETED, Future, wait
+from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
@@ -27,6 +31,7 @@ from ._errors import ClusterChanged, Error, Rejected, Unavailable
 from ._process import PerProcess, new_lock
 from ._rows import Content
 from ._signals import raise_interruption_in
+from ._waiting import SHORTEST_PATIENCE, Pace, start
 from ._window import Slot, Window
 
 CLUSTER_HEADER = "tidewater-cluster"
@@ -36,6 +41,8 @@ MEMBERSHIP_HEADER = "tidewater-membership"
 BUSY_HEADER = "tidewater-busy"
 #: On any reply: the node is short of processor time.
 SLOW_HEADER = "tidewater-slow"
+#: On a probe's reply: the node may have just been cut off from the rest.
+OUT_OF_TOUCH_HEADER = "tidewater-out-of-touch"
 #: The least time between two moves away from slow nodes. It doubles while each next one is slow too.
 SHORTEST_STAY = 0.5
 #: A smaller body costs little more to send than to ask about.
@@ -90,6 +97,8 @@ class Nodes:
         # How long the client stays after leaving a slow node, and until when.
         self._stay, self._stays_until = 0.0, 0.0
         self._windows = PerProcess(Window)
+        # That of large batches, and that of all else.
+        self._large_pace, self._pace = Pace(), Pace()
 
     @property
     def _window(self) -> Window:
@@ -98,6 +107,24 @@ class Nodes:
     def move_on(self) -> None:
         """Prefer another node from now on."""
         self._preferred = (self._preferred + self._stride) % len(self._urls)
+
+    def reader_of(self, stream: Response) -> Callable[[], bytes]:
+        """Reads the next bytes of a `stream` that has just been opened, unless its node falls silent first."""
+        node = self._preferred
+
+        def read() -> bytes:
+            chunk: Future[bytes] = Future()
+            try:
+                self._attend(node, start(partial(stream.read1, 1 << 16), chunk))
+                return chunk.result()
+            finally:
+                # The stream cannot be closed while it is being read.
+                if not chunk.done() and (connection := getattr(stream.connection, "sock", None)):
+                    with suppress(OSError):
+                        socket.socket.shutdown(connection, socket.SHUT_RDWR)
+                    wait([chunk], SHORTEST_PATIENCE)
+
+        return read if len(self._urls) > 1 else partial(stream.read1, 1 << 16)
 
     def put(self, path: str, producer: str, epoch: int | None, content: Content) -> Response:
         """Send a batch, at the rate that the cluster can take."""
@@ -146,18 +173,20 @@ class Nodes:
                 # Each time round the nodes allows longer, in case the request is simply slow.
                 timeout = min(left, delay + self._quiet * (1 + attempts // len(self._urls)))
                 node, sent_at, response = self._preferred, time.monotonic(), None
-                is_sent = False
+                is_sent, is_hasty = False, attempts < len(self._urls) > 1
                 try:
                     if upload and (attempts or self._window.is_congested()):
                         response = self._objection(node, path, upload, timeout)
                     if response is None:
                         is_sent = True
-                        response = (
-                            self._upload(node, path, upload, timeout)
-                            if upload
-                            else self._send(node, method, path, timeout, json, headers, not stream)
-                        )
+                        send = partial(self._send, node, method, path, timeout, json, headers, not stream)
+                        if upload:
+                            response = self._upload(node, path, upload, timeout, is_hasty)
+                        else:
+                            response = self._ask(node, send) if is_hasty else send()
                     if response.status < 300:
+                        if not stream and not delay:
+                            self._pace_of(upload).note(time.monotonic() - sent_at)
                         if upload:
                             self._heed_speed(node, SLOW_HEADER in response.headers)
                         return response
@@ -191,6 +220,42 @@ class Nodes:
             error.in_doubt = in_doubt or isinstance(error, ClusterChanged)
             raise
 
+    def _pace_of(self, upload: Upload | None) -> Pace:
+        return self._large_pace if upload and len(upload.body) >= LARGE_BYTES else self._pace
+
+    def _ask(self, node: int, send: Callable[[], Response]) -> Response:
+        """The reply to a request that is no batch, unless `node` falls silent first."""
+        reply: Future[Response] = Future()
+        try:
+            self._attend(node, start(send, reply))
+        except BaseException:
+            reply.add_done_callback(lambda late: None if late.exception() else late.result().close())
+            raise
+        return reply.result()
+
+    def _attend(self, node: int, awaited: Future[Any]) -> None:
+        """Wait until something that is `awaited` from `node` is done, or raise if that falls silent."""
+        began = time.monotonic()
+        while not wait([awaited], max(SHORTEST_PATIENCE, (time.monotonic() - began) / 2)).done:
+            allowed = max(self._pace.patience(self._quiet), (time.monotonic() - began) / 2)
+            self._probe(node, allowed, awaited)
+
+    def _probe(self, node: int, allowed: float, awaited: Future[Any]) -> Response | None:
+        """What `node` says to a probe, unless `awaited` is done first. Raises if it is silent or out of touch."""
+        began, probe = time.monotonic(), start(partial(self._send, node, "GET", "/servingz", allowed), Future())
+        wait([probe, awaited], return_when=FIRST_COMPLETED)
+        if awaited.done():
+            return None
+        try:
+            reply = probe.result()
+        except HTTPError as error:
+            raise_interruption_in(error)
+            raise HTTPError(f"{self._urls[node]} fell silent: {error}") from error
+        self._pace.note(time.monotonic() - began)
+        if OUT_OF_TOUCH_HEADER in reply.headers:
+            raise HTTPError(f"{self._urls[node]} is out of touch with the other nodes")
+        return reply
+
     def _heed_speed(self, node: int, is_slow: bool) -> None:
         """`node` has acknowledged a batch. Later requests go elsewhere if it `is_slow`."""
         if not is_slow:
@@ -218,32 +283,19 @@ class Nodes:
         response = self._send(node, "GET", f"/v1/admission?{query}", timeout + 1)
         return response if _is_worth_retrying(response) else None
 
-    def _upload(self, node: int, path: str, upload: Upload, timeout: float) -> Response:
+    def _upload(self, node: int, path: str, upload: Upload, timeout: float, is_hasty: bool) -> Response:
         """Send a batch on another thread, and wait for as long as `node` is working on input."""
-
-        def send() -> None:
-            try:
-                # Even a timeout for connecting would also apply to sending the whole body.
-                reply.set_result(self._send(node, "PUT", path, None, upload.body, upload.headers))
-            except Exception as error:
-                reply.set_exception(error)
-
-        reply = upload.unanswered.setdefault(node, Future())
-        if not (reply.running() or reply.done()) and reply.set_running_or_notify_cancel():
-            threading.Thread(target=send, daemon=True).start()
+        # Even a timeout for connecting would also apply to sending the whole body.
+        send = partial(self._send, node, "PUT", path, None, upload.body, upload.headers)
+        reply = start(send, upload.unanswered.setdefault(node, Future()))
+        patience = self._pace_of(upload).patience(timeout / 2) if is_hasty else timeout / 2
         began = busy_at = time.monotonic()
-        while not wait([reply], min(timeout / 2, LONGEST_BACKOFF)).done:
-            try:
-                # Probes share the network with the batch, so they get as long as it has had.
-                allowed = max(timeout / 2, time.monotonic() - began)
-                probe = self._send(node, "GET", "/servingz", allowed)
-                if probe.status != 200:
-                    raise HTTPError("the node is no longer serving")
-            except HTTPError as error:
-                raise_interruption_in(error)
-                if not reply.done():
-                    raise HTTPError(f"{self._urls[node]} fell silent: {error}") from error
+        while not wait([reply], min(max(patience, (time.monotonic() - began) / 2), LONGEST_BACKOFF)).done:
+            # Probes share the network with the batch, so they get as long as it has had.
+            if (probe := self._probe(node, max(patience, time.monotonic() - began), reply)) is None:
                 break
+            if probe.status != 200:
+                raise HTTPError(f"{self._urls[node]} is no longer serving")
             if BUSY_HEADER in probe.headers:
                 self._window.progress_at = busy_at = time.monotonic()
             now = time.monotonic()
