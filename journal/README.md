@@ -150,7 +150,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [changes-beside-compaction](changes-beside-compaction.md) | An epoch's changes no longer wait for its moves, and moves cost less. They are no fewer, because no rule that we tried made fewer moves pay. |
 | [converting-segments](converting-segments.md) | A frozen crate decodes the released blocks, and the job sends their links to the shards before the next epoch opens. |
 | [cost-of-a-change](cost-of-a-change.md) | Keep the huge pages, handle an open epoch's messages in instalments, and prefetch in bursts. |
-| [cost-of-the-top](cost-of-the-top.md) | The top's thread costs about half of what the first port did, by many small steps. That misses the aim of 0.1 s an epoch by a factor of three or more, and no cheap way to split it was found. |
+| [cost-of-the-top](cost-of-the-top.md) | The top's thread costs about half of what the first port did, by many small steps. That misses the aim of 0.1 s an epoch by a factor of three or more, so one thread is not enough. |
 | [deputies](deputies.md) | Have 64 workers hold back one account's flood of changes, so that its owner handles only the first few. |
 | [fast-rings](fast-rings.md) | Keep small rings whole in one place, and large ones as ranked trees under a handle. |
 | [fewer-cache-misses](fewer-cache-misses.md) | Tables that are searched in one cache line, and true prefetches, took 28% off the job's CPU for `payments` and 12% for `identity`. |

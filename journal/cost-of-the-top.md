@@ -1,10 +1,10 @@
 # What the top costs, and what makes it cheaper
 
-**The rings job.** The top's thread costs about half of what the first port did, by many small steps. That misses the aim of 0.1 s
-an epoch by a factor of three or more, and no cheap way to split it was found.
+**The rings job.** The top's thread costs about half of what the first port did, by many small steps. That misses the
+aim of 0.1 s an epoch by a factor of three or more, so one thread is not enough.
 
-[The experiment](fresh-rings.md) has the terms. A *label* is an open tree's vertex at the top, and a *heavy* label is one
-with 24 edges or more, which is a shard's part of a giant.
+[The experiment](fresh-rings.md) has the terms. A *label* is an open tree's vertex at the top, and a *heavy* label is
+one with 24 edges or more, which is a shard's part of a giant.
 
 ## The problem
 
@@ -23,8 +23,9 @@ We traced the prototype's top at scale 0.02, with 60 shards, after 300 epochs. F
 | 71688 | 3.6 | 0.7 | 0.9 | 54% | 22% | 5% |
 | 75557 | 4.0 | 1.2 | 1.0 | 62% | 24% | 4% |
 
-So the top heard more messages than the epoch had changes. Of the edges, 0.6M to 1.0M were a ghost that came or went,
-which no choice of homes avoids: links between strangers cross shards. The rest followed a tree that had another label.
+So the top heard about as many messages as the epoch had changes, or more. Of the edges, 0.6M to 1.0M were a ghost that
+came or went, which no choice of homes avoids: links between strangers cross shards. The rest followed a tree that had
+another label.
 
 To time the product's top, we replayed 50 copies of a trace side by side, with a cut every five epochs. The machine was
 very busy, so only runs that were side by side can be compared, and a tenth is within the noise.
@@ -39,14 +40,19 @@ very busy, so only runs that were side by side can be compared, and a tenth is w
 | The end of each undo log is fetched ahead | 0 to 10%. Undo logs were a quarter of the time. |
 | Short lists have no gaps, and neither they nor the undo log branch on the data | 10 to 18%. A simulated predictor missed 5.1M branches, against 8.4M. |
 | Changed trees are walked together, and queues fetch in groups | 0 to 7% |
-| Trees of up to 512 vertices merge at once, and not 32 | 16% on real machines. But the top's time on `caterpillar` rose from 2.9 to 4.7 s. |
+| Above the shards, trees of up to 512 vertices merge at once, and not 32 | A fifth on `ordinary`. On `shuffle`, `join` and `clusters` the time is the same, but up to twice as much of it lies after the close. |
 | A large tree keeps its smallest ids from the start | Each shard scanned all its vertices once in about 70 epochs, so among 48 shards most epochs waited for one. In 33 epochs none now does. |
+
+Together, on the same messages, the top went from 0.49, 0.95 and 0.55 s to 0.32, 0.52 and 0.27 on seeds 1, 203 and 8101,
+and from 49, 146 and 84 ms after the close to 17, 40 and 15. A second pair of runs was up to a quarter slower on both
+sides.
 
 ## What we dropped
 
 | Option | Result |
 |---|---|
 | A tree that loses its root keeps its number, and merges favour the side that shares more | 0 to 6% fewer edges |
+| Trees of up to 512 vertices merge at once on the shards too | Shipped briefly. The busiest shard of `new-hub` took 14.5 s against 2.9. We had tried eight shapes, and not that one. |
 | No moves | Half the edges on seed 1, but 2 to 6 times the labels, and up to 4 times the placements |
 | Repairs after 100, 1,024 or all waiting messages | The same time within a tenth. One repair an epoch halves placements and verdicts, but saves only a fifth, and all of it lies after the close. |
 | What the top has told in its trees' own fields, in place of three bitmaps | Nothing measurable in a replay. We kept it, since one bitmap was a tenth of a real top's profile. |
@@ -80,9 +86,9 @@ Fewer shards do not help: a link between strangers crosses 15 shards in 93 cases
 
 - **We took the top to be bound by memory.** With a fiftieth of the state it took 141 ns a message, against 152. It ran
   about 1,200 instructions for each, and no line had over 3% of the time.
-- **We expected most open trees to be leaves on a giant.** Between 10 and 37% are.
-- **We expected smaller trees at the top to help `shuffle`.** Full at 13k, 51k or 524k, it took the same time. A third of
-  its labels change an edge in each epoch, so any tree is cut.
+- **We expected most open trees to hang on giants alone.** Between 10 and 37% do.
+- **We expected smaller trees at the top to help `shuffle`.** Full at 13k, 51k or 524k, it took the same time. A third
+  of its labels change an edge in each epoch, so any tree is cut.
 
 ## Awkward shapes
 
