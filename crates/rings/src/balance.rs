@@ -4,23 +4,16 @@
 //! that changes. None of this is saved: after a restore every shard tells its size again.
 
 use crate::change::mix;
-use crate::ids::{Home, TOP};
+use crate::ids::Home;
 use crate::limits::Limits;
-
-/// With so many workers, the top's is home to no account.
-const FEWEST_TO_SPARE_THE_TOP: u32 = 8;
+use crate::middles::Middles;
 
 /// A shard tells its size again when it has changed by one part in so many.
 const TOLD_TO_ONE_IN: u32 = 32;
 
-/// The workers that can be homes.
-pub fn shards(workers: u32) -> std::ops::Range<Home> {
-    TOP + Home::from(workers >= FEWEST_TO_SPARE_THE_TOP)..workers as Home
-}
-
 pub struct Balance {
     me: Home,
-    workers: u32,
+    middles: Middles,
     /// How many pairs this owner sends to one shard, before it turns to the next.
     run: u32,
     /// The shards that are not crowded, in order, and whether each worker is one of them.
@@ -36,11 +29,11 @@ pub struct Balance {
 }
 
 impl Balance {
-    pub fn new(me: Home, workers: u32, limits: &Limits) -> Self {
+    pub fn new(me: Home, middles: Middles, limits: &Limits) -> Self {
         let (roomy, has_room, pairs, told, sizes, crowded) = Default::default();
-        let (run, slack) = (limits.born.div_ceil(workers), limits.born.into());
+        let (run, slack) = (limits.born.div_ceil(middles.workers), limits.born.into());
         let mut balance =
-            Self { me, workers, run, roomy, has_room, pairs, told, sizes, crowded, slack };
+            Self { me, middles, run, roomy, has_room, pairs, told, sizes, crowded, slack };
         balance.hear_of_crowded(&[]);
         balance
     }
@@ -81,7 +74,7 @@ impl Balance {
     }
 
     pub fn hear_of_size(&mut self, shard: Home, size: u32) {
-        self.sizes.resize(self.workers as usize, 0);
+        self.sizes.resize(self.middles.workers as usize, 0);
         self.sizes[usize::from(shard)] = size;
     }
 
@@ -89,20 +82,21 @@ impl Balance {
     /// the mean, until it is an eighth over.
     pub fn crowded_to_tell(&mut self) -> Option<Vec<Home>> {
         let total: u64 = self.sizes.iter().copied().map(u64::from).sum();
-        let mean = total / shards(self.workers).len() as u64;
+        let mean = total / self.middles.shards().len() as u64;
         let is_crowded = |it: &Home| {
             let over = if self.crowded.binary_search(it).is_ok() { mean / 8 } else { mean / 4 };
             let size = self.sizes.get(usize::from(*it));
             size.is_some_and(|&size| u64::from(size) > mean + over + self.slack)
         };
-        let crowded = Vec::from_iter(shards(self.workers).filter(is_crowded));
+        let crowded = Vec::from_iter(self.middles.shards().filter(is_crowded));
         (crowded != self.crowded).then_some(crowded).inspect(|it| self.crowded = it.clone())
     }
 
     /// They must be in order.
     pub fn hear_of_crowded(&mut self, crowded: &[Home]) {
-        self.roomy = shards(self.workers).filter(|it| crowded.binary_search(it).is_err()).collect();
-        self.has_room = vec![false; self.workers as usize];
+        self.roomy =
+            self.middles.shards().filter(|it| crowded.binary_search(it).is_err()).collect();
+        self.has_room = vec![false; self.middles.workers as usize];
         self.roomy.iter().for_each(|&it| self.has_room[usize::from(it)] = true);
     }
 }

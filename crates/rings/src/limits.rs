@@ -14,6 +14,12 @@ pub struct Limits {
     pub full: u32,
     /// The same, at the top.
     pub top_full: u32,
+    /// How many middles there are, up to eight. A checkpoint needs as many as saved it.
+    pub middles: u32,
+    /// With fewer workers there is only one.
+    pub split: u32,
+    /// A tree that shares so many accounts has its edges kept by its neighbours' middles.
+    pub heavy: u32,
     /// A ring of so many accounts is a *giant*: its trees are not told when its name or size changes.
     pub giant: u32,
     /// Each tree is offered a move, or a merge with a neighbour, once in so many epochs.
@@ -45,6 +51,9 @@ impl Default for Limits {
             top_small: 512,
             full: 1 << 22,
             top_full: 1 << 19,
+            middles: 4,
+            split: 16,
+            heavy: 16,
             giant: 256,
             sweep: 10,
             moved: 256,
@@ -79,6 +88,9 @@ impl Limits {
             in_flight: one_of(&[3, 100, 10_000]) as usize,
             listed_one_in: one_of(&[1, 8, 10_000]).into(),
             step: one_of(&[1, 7, 1000]) as usize,
+            middles: one_of(&[1, 2, 3, 4]),
+            split: 0,
+            heavy: one_of(&[1, 2, 4, 16]),
             page: one_of(&[7, 50, 10_000]),
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //!  the owner of its name ─▶ that account's home ─┬─ a ring that is whole there
-//!                                                ├─▶ the top ─▶ the workers of its labels
+//!                                                ├─▶ middles, and the top ─▶ the workers of its labels
 //!                                                └─▶ every worker, for a ring as large as a worker
 //! ```
 
@@ -29,7 +29,10 @@ pub struct Trail {
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 enum Step {
     Name,
+    Middle(Label),
     Top(Label),
+    /// The ring's labels at the top that have yet to be expanded, and the shards' labels so far.
+    Gather(Box<(Vec<Label>, Vec<Label>)>),
     Labels(Box<[Label]>),
     Scan,
 }
@@ -51,6 +54,24 @@ impl Trail {
         Self { to, step: Step::Name }
     }
 
+    /// Goes to one middle after another, so that each worker is then sent all its labels at once.
+    fn gather(
+        above: Vec<Label>,
+        mut labels: Vec<Label>,
+        cx: &Context,
+        mut onward: impl FnMut(Self),
+    ) {
+        if let Some(next) = above.last() {
+            let to = cx.middles.worker((next % cx.middles.count) as Home);
+            return onward(Self { to, step: Step::Gather(Box::new((above, labels))) });
+        }
+        let workers = cx.router.workers();
+        labels.sort_unstable_by_key(|it| it % workers);
+        for some in labels.chunk_by(|a, b| a % workers == b % workers) {
+            onward(Self { to: (some[0] % workers) as Home, step: Step::Labels(some.into()) });
+        }
+    }
+
     pub(crate) fn follow(
         self,
         ring: Ring,
@@ -70,23 +91,34 @@ impl Trail {
                 } else if whole.accounts == ring.size {
                     return Some(End::Trees(vec![(tier, tree)]));
                 } else {
-                    onward(Self { to: TOP, step: Step::Top(whole.label) });
+                    let to = cx.middles.worker(cx.middles.home_of(whole.label));
+                    onward(Self { to, step: Step::Middle(whole.label) });
+                }
+                None
+            }
+            Step::Middle(label) => {
+                let mut labels = Vec::new();
+                match cx.middle.as_ref().expect("it was sent there").follow(label, &mut labels) {
+                    Some(above) => onward(Self { to: TOP, step: Step::Top(above) }),
+                    None => Self::gather(Vec::new(), labels, cx, onward),
                 }
                 None
             }
             Step::Top(label) => {
-                let mut labels = Vec::new();
-                cx.top
-                    .as_ref()
-                    .expect("it was sent there")
-                    .labels_with(label, |it| labels.push(it));
-                labels.sort_unstable_by_key(|it| it % workers);
-                for some in labels.chunk_by(|a, b| a % workers == b % workers) {
-                    onward(Self {
-                        to: (some[0] % workers) as Home,
-                        step: Step::Labels(some.into()),
-                    });
+                let (top, mut above) = (cx.top.as_ref().expect("it was sent there"), Vec::new());
+                top.labels_with(label, |it| above.push(it));
+                above.sort_unstable_by_key(|it| it % cx.middles.count);
+                Self::gather(above, Vec::new(), cx, onward);
+                None
+            }
+            Step::Gather(lists) => {
+                let (middle, (mut above, mut labels)) =
+                    (cx.middle.as_ref().expect("it was sent there"), *lists);
+                let own = above.last().map(|it| it % cx.middles.count);
+                while let Some(label) = above.pop_if(|it| Some(*it % cx.middles.count) == own) {
+                    middle.expand(label, &mut labels);
                 }
+                Self::gather(above, labels, cx, onward);
                 None
             }
             Step::Labels(labels) => {

@@ -8,7 +8,6 @@ use tidewater_rings_18::Vertex;
 
 use super::message::Message;
 use super::saved::SavedLayout;
-use crate::balance::shards;
 use crate::directory::PREFETCHED;
 use crate::ids::Home;
 use crate::load::Owner;
@@ -16,7 +15,6 @@ use crate::loading::AsOwner;
 use crate::look_up::Feed;
 use crate::message;
 use crate::phase::{Context, Phase};
-use crate::top::Top;
 
 /// The rounds. Links are sent in as many as it takes, a bounded number in each.
 const TELL_OWNERS: u32 = 0;
@@ -57,7 +55,7 @@ impl Rounds {
 
     /// The home of the next block's accounts. The top's worker may take none.
     fn home(&self, cx: &Context) -> Home {
-        let shards = shards(cx.router.workers());
+        let shards = cx.middles.shards();
         let other = shards.start + (self.next as usize % shards.len()) as Home;
         Some(cx.shard.me()).filter(|it| shards.contains(it)).unwrap_or(other)
     }
@@ -132,8 +130,7 @@ impl Phase for Rounds {
             }
             FIRST_LINKS => self.next = 0,
             SEND_DIGESTS => {
-                let at_the_top = cx.top.as_ref().map_or(0, Top::whole_digest);
-                let new = cx.shard.forest.whole_digest().wrapping_add(at_the_top);
+                let new = cx.whole_digest();
                 out.push(Message::Digests([self.digest, new]));
             }
             COMPARE => {

@@ -13,7 +13,6 @@ use crate::message;
 use crate::phase::Context;
 use crate::port::{Port, Run};
 use crate::solve::{Parcel, Solve};
-use crate::top::Top;
 
 pub struct Conversion {
     rounds: Rounds,
@@ -65,12 +64,12 @@ impl Conversion {
         rows.output.send(&run.capability, take(&mut rounds.rows));
         if run.turn.round < rounds::FINISH {
             run.of(apply, rows, cx);
-            solve.report(take(&mut apply.reports));
+            solve.report(take(&mut apply.reports), cx.middles);
             run.of(solve, parcels, cx);
         } else {
             (*apply, *solve, run.agenda.is_converting) = Default::default();
         }
         // The output has not changed.
-        _ = (cx.shard.forest.take_digest(), cx.top.as_mut().map(Top::take_digest));
+        cx.take_digest();
     }
 }

@@ -188,16 +188,22 @@ impl Shard<'_> {
         &mut self,
         mut budget: usize,
         witness: &mut impl Witness,
-        out: (&mut Vec<Message>, &mut Vec<ToTop>),
+        (out, top): (&mut Vec<Message>, &mut Vec<ToTop>),
     ) -> bool {
         let has_finished = self.forest.repair(&mut budget, witness);
         if has_finished {
-            self.derived.sharing.publish((&mut self.forest, &self.ghosts), witness, out);
+            let mut tell_home =
+                |to, _, account, old, new| out.push(Message::Ghost { to, account, old, new });
+            self.derived.sharing.publish(
+                (&mut self.forest, &self.ghosts),
+                witness,
+                (&mut tell_home, top),
+            );
         }
         has_finished
     }
 
-    pub fn hear_from_top(&mut self, news: &[FromTop], witness: &mut impl Witness) {
-        self.verdicts.hear(news, self.saved.workers, witness);
+    pub fn hear_from_middle(&mut self, middle: Home, news: &[FromTop], witness: &mut impl Witness) {
+        self.verdicts.hear(news, (middle, self.saved.workers), witness);
     }
 }

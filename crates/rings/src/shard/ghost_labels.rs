@@ -24,10 +24,10 @@ pub struct GhostLabels<'a> {
 }
 
 impl SavedGhostLabels {
-    pub fn new(scope: &Scope) -> Self {
-        let (only, several) =
-            (scope.column("ghost labels"), scope.local("labels of several ghosts"));
-        Self { workers: scope.workers(), only, several }
+    /// The ghosts are on so many `workers`.
+    pub fn new(scope: &Scope, name: &str, workers: u32) -> Self {
+        let only = scope.column(&format!("{name} ghost labels"));
+        Self { workers, only, several: scope.local(&format!("{name} labels of several ghosts")) }
     }
 
     pub fn lock(&self) -> GhostLabels<'_> {

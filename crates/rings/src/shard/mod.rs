@@ -9,6 +9,7 @@ mod changes;
 mod edges;
 mod ghost_labels;
 mod homes;
+mod ports;
 mod sharing;
 mod slots;
 mod verdicts;
@@ -19,10 +20,10 @@ use std::sync::Arc;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidewater_dataflow::Scope;
 
-use self::ghost_labels::{GhostLabels, SavedGhostLabels};
-use self::sharing::Sharing;
+pub use self::ghost_labels::{GhostLabels, SavedGhostLabels};
+pub use self::sharing::Sharing;
 use self::slots::Slots;
-use self::verdicts::{SavedVerdicts, Verdicts};
+pub use self::verdicts::{SavedVerdicts, Verdicts};
 pub use self::witness::Witness;
 use crate::directory::{Directory, SavedDirectory};
 use crate::forest::{Bounds, Forest, SavedForest, Tier};
@@ -30,6 +31,7 @@ use crate::hubs::{Hubs, SavedHubs};
 use crate::ids::{Home, Label, Slot};
 use crate::limits::Limits;
 use crate::look_up::Ring;
+use crate::middles::Middles;
 use crate::top::Verdict;
 
 /// Changes are counted for so many slots together.
@@ -90,10 +92,15 @@ impl SavedShard {
             forest: SavedForest::new(scope, "shard", bounds),
             directory: SavedDirectory::new(scope),
             hubs: SavedHubs::new(scope),
-            ghosts: SavedGhostLabels::new(scope),
-            verdicts: SavedVerdicts::new(scope),
+            ghosts: SavedGhostLabels::new(scope, "shard", scope.workers()),
+            verdicts: SavedVerdicts::new(scope, "shard"),
             derived: Arc::default(),
         }
+    }
+
+    fn sharing_of(&self, forest: &Forest, ghosts: &GhostLabels) -> Sharing {
+        let middles = Middles::new(self.workers, &self.limits);
+        Sharing::of(forest, ghosts, self.me, middles, self.limits.giant.into())
     }
 
     pub fn lock(&self) -> Shard<'_> {
@@ -104,7 +111,7 @@ impl SavedShard {
             it.get_or_insert_with(|| Derived {
                 generation,
                 slots: Slots::of(&forest, self.secret),
-                sharing: Sharing::of(&forest, &ghosts, self.me, self.workers, self.limits.giant),
+                sharing: self.sharing_of(&forest, &ghosts),
                 counts: Counts::default(),
                 changed: Vec::new(),
             })
@@ -225,9 +232,8 @@ impl Shard<'_> {
 impl Shard<'_> {
     /// Between epochs: checks that a restore would rebuild what this shard has told.
     pub fn check_derived(&self) {
-        let SavedShard { me, workers, limits, .. } = *self.saved;
         assert!(!self.needs_repair());
-        let rebuilt = Sharing::of(&self.forest, &self.ghosts, me, workers, limits.giant);
+        let rebuilt = self.saved.sharing_of(&self.forest, &self.ghosts);
         self.derived.sharing.check_against(&rebuilt);
     }
 }

@@ -10,17 +10,19 @@ use smallvec::SmallVec;
 
 use super::edges::Edges;
 use super::ghost_labels::GhostLabels;
+use super::ports::Ports;
 use crate::fetch::{GROUP, prefetch};
 use crate::forest::{Forest, Tier, Totals, Witness};
 use crate::graph::Vertex;
 use crate::ids::{ABSENT, FIRST_PORT, Home, IN_NO_TREE, Label, Slot};
 use crate::map::Map;
-use crate::message::Message;
+use crate::middles::Middles;
 use crate::top::ToTop;
 
 pub struct Sharing {
     me: u32,
     workers: u32,
+    middles: Middles,
     giant: u64,
     /// By slot, the port that others know for it.
     told: Vec<u32>,
@@ -28,40 +30,25 @@ pub struct Sharing {
     doubted: Vec<Slot>,
     /// By vertex of the upper forest: the ports of its tree and of its upper tree, if the top has that edge.
     lifted: Vec<[u32; 2]>,
-    /// By port, its tree or 0.
-    trees: Vec<(Tier, u32)>,
-    free_ports: Vec<u32>,
+    ports: Ports,
     edges: Edges,
     /// Ghosts' messages that have overtaken others: the new ports, by slot and old label.
     early: Map<(Slot, Label), SmallVec<[u32; 2]>>,
 }
 
 impl Sharing {
-    pub fn of(forest: &Forest, ghosts: &GhostLabels, me: Home, workers: u32, giant: u32) -> Self {
-        let (told, doubted, lifted, free_ports, early) = Default::default();
-        let edges = Edges::new(workers);
-        let (me, trees) = (me.into(), vec![(Tier::Lower, 0); FIRST_PORT as usize]);
-        let mut it = Self {
-            me,
-            workers,
-            giant: giant.into(),
-            told,
-            doubted,
-            lifted,
-            trees,
-            free_ports,
-            edges,
-            early,
-        };
-        for tier in [Tier::Lower, Tier::Upper] {
-            for (tree, number) in forest.trees(tier).iter().zip(0..).filter(|it| it.0.label != 0) {
-                let port = (tree.label / workers) as usize;
-                it.trees.resize(it.trees.len().max(port + 1), (tier, 0));
-                it.trees[port] = (tier, number);
-            }
-        }
-        let ports = (FIRST_PORT..it.trees.len() as u32).rev();
-        it.free_ports = ports.filter(|&port| it.trees[port as usize].1 == 0).collect();
+    pub fn of(
+        forest: &Forest,
+        ghosts: &GhostLabels,
+        me: Home,
+        middles: Middles,
+        giant: u64,
+    ) -> Self {
+        let (told, doubted, lifted, early) = Default::default();
+        let (me, workers) = (me.into(), middles.workers);
+        let (ports, edges) = (Ports::of(forest, middles), Edges::new(workers));
+        let mut it =
+            Self { me, workers, middles, giant, told, doubted, lifted, ports, edges, early };
         it.told = (0..forest.graph().len()).map(|slot| it.port_of(forest, slot)).collect();
         for (&port, slot) in it.told.iter().zip(0..) {
             ghosts.of(slot).iter().for_each(|&ghost| it.edges.count(port, ghost, 1));
@@ -85,16 +72,32 @@ impl Sharing {
     }
 
     pub fn tree_of_port(&self, port: u32) -> Option<(Tier, u32)> {
-        self.trees.get(port as usize).copied().filter(|it| it.1 != 0)
+        self.ports.tree(port)
     }
 
     pub fn ports(&self) -> u32 {
-        self.trees.len() as u32
+        self.ports.len()
     }
 
     #[inline]
     pub fn prefetch(&self, slot: Slot) {
         prefetch(&self.told, slot as usize);
+    }
+
+    /// Fetches all that is needed to tell of some vertices, or to hear of their ghosts.
+    #[inline]
+    pub fn prefetch_all(
+        &self,
+        forest: &Forest,
+        ghosts: &GhostLabels,
+        slots: impl Iterator<Item = Slot> + Clone,
+    ) {
+        for slot in slots.clone() {
+            forest.graph().prefetch_vertex(slot);
+            self.prefetch(slot);
+            ghosts.prefetch(slot);
+        }
+        slots.for_each(|it| forest.prefetch_tree_of(it));
     }
 
     /// Notes a ghost that may have gained its first link or lost its last, though it is in no tree.
@@ -201,25 +204,32 @@ impl Sharing {
         Some(port)
     }
 
-    /// Sends all that a finished repair has changed for other workers.
+    /// Sends all that a finished repair has changed for other workers. `out` is given each ghost that has another label:
+    /// its home, slot and id, its old label and its new port.
     pub fn publish(
         &mut self,
         (forest, ghosts): (&mut Forest, &GhostLabels),
         witness: &mut impl Witness,
-        (out, top): (&mut Vec<Message>, &mut Vec<ToTop>),
+        (out, top): (&mut impl FnMut(Home, Slot, u64, Label, u32), &mut Vec<ToTop>),
     ) {
-        self.publish_totals(forest, Tier::Lower, witness, top);
-        self.publish_totals(forest, Tier::Upper, witness, top);
-        forest.take_moved(Tier::Upper).into_iter().for_each(|slot| self.lift(forest, slot));
-        let mut moved = forest.take_moved(Tier::Lower);
+        let (mut moved, mut lifts) =
+            (forest.take_moved(Tier::Lower), forest.take_moved(Tier::Upper));
+        let wishes = self.wishes(forest, ghosts, &moved);
+        for tier in [Tier::Lower, Tier::Upper] {
+            for (number, told) in forest.take_touched(tier) {
+                let wishes = if tier == Tier::Lower { &wishes[..] } else { &[] };
+                if self.publish_totals(forest, (tier, number), (told, wishes), witness, top) {
+                    let mut members = Vec::new();
+                    forest.walk(tier, number, &mut members);
+                    moved.extend(members.iter().filter(|&&it| forest.graph().at(it).is_shared()));
+                    lifts.extend(Some(forest.tree(tier, number).upper).filter(|&it| it != 0));
+                }
+            }
+        }
+        lifts.into_iter().for_each(|slot| self.lift(forest, slot));
         moved.append(&mut self.doubted);
         for group in moved.chunks(GROUP) {
-            for &slot in group {
-                forest.graph().prefetch_vertex(slot);
-                self.prefetch(slot);
-                ghosts.prefetch(slot);
-            }
-            group.iter().for_each(|&it| forest.prefetch_tree_of(it));
+            self.prefetch_all(forest, ghosts, group.iter().copied());
             group.iter().for_each(|&slot| self.publish_port(forest, ghosts, slot, out));
         }
         let (me, workers) = (self.me, self.workers);
@@ -227,39 +237,69 @@ impl Sharing {
             .settle(|port, b, delta| top.push(ToTop::Edge { a: port * workers + me, b, delta }));
     }
 
+    /// For the trees that are about to get a label, in order: the class that is likeliest to be their neighbour's.
+    fn wishes(&mut self, forest: &Forest, ghosts: &GhostLabels, moved: &[Slot]) -> Vec<(u32, u32)> {
+        let (middles, mut wishes) = (self.middles, Vec::new());
+        for group in moved.chunks(GROUP).take_while(|_| middles.count > 1) {
+            self.prefetch_all(forest, ghosts, group.iter().copied());
+            for &slot in group {
+                let (vertex, told) = (forest.graph().at(slot), *self.told(slot));
+                if !vertex.is_shared()
+                    || vertex.tree == 0
+                    || forest.tree(Tier::Lower, vertex.tree).label != 0
+                {
+                    continue;
+                }
+                let before =
+                    (told >= FIRST_PORT).then(|| middles.class_of(self.label(told))).flatten();
+                let beside = || match vertex.home() {
+                    Some(home) => Some(middles.usual_class(home.into())),
+                    None => middles.class_of(*ghosts.of(slot).first()?),
+                };
+                wishes.extend(before.or_else(beside).map(|class| (vertex.tree, class)));
+            }
+        }
+        wishes.sort_unstable();
+        wishes
+    }
+
+    /// Gives a tree a label or takes it away, and sends its totals unless they are those `told`. Returns whether it has
+    /// become heavy, so that all its shared vertices have another label.
+    #[inline]
     fn publish_totals(
         &mut self,
         forest: &mut Forest,
-        tier: Tier,
+        (tier, number): (Tier, u32),
+        (told, wishes): (Totals, &[(u32, u32)]),
         witness: &mut impl Witness,
         top: &mut Vec<ToTop>,
-    ) {
-        for (number, told) in forest.take_touched(tier) {
-            let tree = forest.tree(tier, number);
-            let (mut label, totals) = (tree.label, tree.own_totals());
-            match (forest.is_open(tree), label) {
-                (false, 0) => {}
-                (false, _) => {
-                    forest.set_label(tier, number, 0, witness);
-                    self.trees[(label / self.workers) as usize].1 = 0;
-                    self.free_ports.push(label / self.workers);
-                    // The top keeps a giant's label even with no edge.
-                    if told.accounts >= self.giant {
-                        top.push(ToTop::Totals { label, totals: Totals::NONE });
-                    }
-                }
-                (true, 1..) if totals == told => {}
-                (true, _) => {
-                    if label == 0 {
-                        let port = self.free_ports.pop().unwrap_or(self.trees.len() as u32);
-                        self.trees.resize(self.trees.len().max(port as usize + 1), (tier, 0));
-                        (self.trees[port as usize], label) = ((tier, number), self.label(port));
-                        forest.set_label(tier, number, label, witness);
-                    }
-                    top.push(ToTop::Totals { label, totals });
-                }
+    ) -> bool {
+        let tree = forest.tree(tier, number);
+        let (old, totals, is_open) = (tree.label, tree.own_totals(), forest.is_open(tree));
+        let heavy = self.middles.heavy_class(tree.shared).filter(|_| tier == Tier::Lower);
+        let becomes_heavy = old != 0 && heavy.is_some() && self.middles.class_of(old).is_some();
+        let mut label = old;
+        if old != 0 && (becomes_heavy || !is_open) {
+            self.ports.give_back(old / self.workers);
+            // A giant's label is kept even with no edge.
+            if told.accounts >= self.giant {
+                top.push(ToTop::Totals { label, totals: Totals::NONE });
             }
+            label = 0;
         }
+        if is_open && label == 0 {
+            let wish = || Some(wishes[wishes.binary_search_by_key(&number, |it| it.0).ok()?].1);
+            let class = heavy.or_else(wish).unwrap_or_else(|| self.middles.usual_class(self.me));
+            let port = self.ports.take(class, (tier, number));
+            label = self.label(port);
+        }
+        if label != old {
+            forest.set_label(tier, number, label, witness);
+        }
+        if is_open && (label != old || totals != told) {
+            top.push(ToTop::Totals { label, totals });
+        }
+        becomes_heavy
     }
 
     /// An open tree with seams keeps its label, so that its ghosts need not speak again. The top is given an edge from
@@ -286,13 +326,13 @@ impl Sharing {
         forest: &Forest,
         ghosts: &GhostLabels,
         slot: Slot,
-        out: &mut Vec<Message>,
+        out: &mut impl FnMut(Home, Slot, u64, Label, u32),
     ) {
         let (vertex, new) = (forest.graph().at(slot), self.port_of(forest, slot));
         let old = std::mem::replace(self.told(slot), new);
         if old == new {
         } else if let Some(to) = vertex.home() {
-            out.push(Message::Ghost { to, account: vertex.id, old: self.label(old), new });
+            out(to, slot, vertex.id, self.label(old), new);
         } else {
             for &ghost in ghosts.of(slot) {
                 self.edges.count(old, ghost, -1);

@@ -5,6 +5,7 @@ use tidewater_dataflow::{Cells, Column, Locked, Scope, State};
 
 use super::witness::Witness;
 use crate::fetch::GROUP;
+use crate::ids::Home;
 use crate::look_up::Ring;
 use crate::top::{FromTop, Giant, Verdict};
 
@@ -22,12 +23,13 @@ const GIANT: u32 = u32::MAX;
 #[derive(Clone)]
 pub struct SavedVerdicts {
     by_port: Column<Cell>,
-    giants: State<u32, Ring>,
+    giants: State<u32, (Ring, u8)>,
 }
 
 pub struct Verdicts<'a> {
     by_port: Cells<'a, Cell>,
-    giants: Locked<'a, u32, Ring>,
+    /// By alias: its ring, and a bit for each middle that has told of it.
+    giants: Locked<'a, u32, (Ring, u8)>,
 }
 
 impl Cell {
@@ -42,8 +44,11 @@ impl Cell {
 }
 
 impl SavedVerdicts {
-    pub fn new(scope: &Scope) -> Self {
-        Self { by_port: scope.column("verdicts"), giants: scope.local("giants") }
+    pub fn new(scope: &Scope, name: &str) -> Self {
+        Self {
+            by_port: scope.column(&format!("{name} verdicts")),
+            giants: scope.local(&format!("{name} giants")),
+        }
     }
 
     pub fn lock(&self) -> Verdicts<'_> {
@@ -70,7 +75,7 @@ impl Verdicts<'_> {
 
     #[inline]
     pub fn giant(&self, alias: u32) -> Option<Ring> {
-        self.giants.get(&alias).copied()
+        self.giants.get(&alias).map(|it| it.0)
     }
 
     /// No later port has ever had a verdict.
@@ -78,18 +83,29 @@ impl Verdicts<'_> {
         self.by_port.len() as u32
     }
 
-    pub fn hear(&mut self, news: &[FromTop], workers: u32, witness: &mut impl Witness) {
+    /// The news is `from` a middle, or from the top as 0. Its labels are of so many `workers`.
+    pub fn hear(
+        &mut self,
+        news: &[FromTop],
+        (from, workers): (Home, u32),
+        witness: &mut impl Witness,
+    ) {
         for group in news.chunks(GROUP) {
             let cell = |it: &FromTop| match *it {
                 FromTop::Verdict { label, .. } => self.by_port.get((label / workers) as usize),
                 _ => None,
             };
             tidewater_dataflow::prefetch(group.iter().filter_map(cell));
-            group.iter().for_each(|&it| self.hear_one(it, workers, witness));
+            group.iter().for_each(|&it| self.hear_one(it, (from, workers), witness));
         }
     }
 
-    fn hear_one(&mut self, news: FromTop, workers: u32, witness: &mut impl Witness) {
+    fn hear_one(
+        &mut self,
+        news: FromTop,
+        (from, workers): (Home, u32),
+        witness: &mut impl Witness,
+    ) {
         match news {
             FromTop::Verdict { label, verdict } => {
                 let (port, cell) = (label / workers, Cell::of(verdict));
@@ -103,11 +119,16 @@ impl Verdicts<'_> {
             }
             FromTop::Giant(Giant { alias, ring, continues }) => {
                 witness.giant(alias, self.giant(alias), continues);
-                self.giants.insert(alias, ring);
+                let others = self.giants.get(&alias).map_or(0, |it| it.1);
+                self.giants.insert(alias, (ring, others | 1 << from));
             }
             FromTop::Forget { alias } => {
-                self.giant(alias).inspect(|&old| witness.forget(alias, old));
-                self.giants.remove(&alias);
+                let (old, tellers) = self.giants.get_mut(&alias).expect("it has been told of");
+                *tellers &= !(1 << from);
+                if *tellers == 0 {
+                    witness.forget(alias, *old);
+                    self.giants.remove(&alias);
+                }
             }
         }
     }

@@ -5,6 +5,7 @@
 //! that hold an alias hear of its ring, so a giant that changes costs no message for each label.
 
 mod aliases;
+mod batch;
 mod messages;
 mod slots;
 #[cfg(test)]
@@ -12,5 +13,7 @@ mod tests;
 mod verdicts;
 mod work;
 
+pub use batch::Batch;
 pub use messages::{FromTop, Giant, ToTop, Verdict};
+pub use slots::{Labels, Slots};
 pub use work::{SavedTop, Top};

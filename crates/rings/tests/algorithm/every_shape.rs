@@ -32,8 +32,21 @@ fn many_failures(seed: u64) -> Vec<Ending> {
 
 fn many_trees() -> Limits {
     let (hub, small, full, top_full, giant, sweep) = (16, 4, 1024, 256, 32, 3);
-    let (born, piece, staged) = (64, 256, 128);
-    Limits { hub, small, full, top_full, giant, sweep, born, piece, staged, ..Limits::default() }
+    let (born, piece, staged, split, heavy) = (64, 256, 128, 0, 4);
+    Limits {
+        hub,
+        small,
+        full,
+        top_full,
+        giant,
+        sweep,
+        born,
+        piece,
+        staged,
+        split,
+        heavy,
+        ..Limits::default()
+    }
 }
 
 fn check_every_shape(limits: Limits, endings: fn(u64) -> Vec<Ending>) {

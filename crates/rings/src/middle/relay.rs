@@ -1,0 +1,195 @@
+//! Tells the labels whose home is this middle their rings.
+//!
+//! The invariant, between repairs: each such label in a tree was last sent what `trees` has for that tree, unless that is
+//! `None`. Nothing here is saved, since at a cut the labels have been told just what the forest and the top say.
+
+use fixedbitset::FixedBitSet;
+
+use super::holders::Holders;
+use crate::fetch::{GROUP, prefetch};
+use crate::forest::{Forest, Tier, Tree, Witness};
+use crate::graph::Vertex;
+use crate::ids::{Home, Slot};
+use crate::shard::Verdicts;
+use crate::top::{FromTop, Labels, Verdict};
+
+/// A label's tree when it was last looked at, and the alias that it was last sent, or 0.
+#[derive(Clone, Copy, Default)]
+struct Told {
+    tree: u32,
+    alias: u32,
+}
+
+/// What the relay reads.
+#[derive(Clone, Copy)]
+pub struct View<'a, 'f> {
+    pub forest: &'a Forest<'f>,
+    pub labels: Labels<'a>,
+    pub verdicts: &'a Verdicts<'f>,
+    pub middles: u32,
+}
+
+#[derive(Default)]
+pub struct Relay {
+    slots: Vec<Told>,
+    /// In each tier, the verdict of each tree.
+    trees: [Vec<Option<Verdict>>; 2],
+    /// In each tier, what may have changed since the labels were told, and the trees that had no label then.
+    changed_slots: [Vec<Slot>; 2],
+    changed_trees: [Vec<u32>; 2],
+    unlabelled: [Vec<u32>; 2],
+    /// The ports that have a new tree, of which the top has said nothing yet. Their labels wait for that.
+    awaited: FixedBitSet,
+    pub holders: Holders,
+    members: Vec<Slot>,
+}
+
+const LOWER: usize = Tier::Lower as usize;
+const UPPER: usize = Tier::Upper as usize;
+
+impl Witness for Relay {
+    #[inline]
+    fn slot(&mut self, tier: Tier, slot: Slot, before: &Vertex) {
+        if before.home().is_none() {
+            self.changed_slots[tier as usize].push(slot);
+        }
+    }
+
+    #[inline]
+    fn tree(&mut self, tier: Tier, tree: u32, before: &Tree) {
+        let lists = if before.label == 0 { &mut self.unlabelled } else { &mut self.changed_trees };
+        lists[tier as usize].push(tree);
+    }
+}
+
+impl Relay {
+    /// As it is when the workers know all that the forest holds.
+    pub fn of(view: View) -> Self {
+        let mut relay = Self::default();
+        for tier in [Tier::Lower, Tier::Upper] {
+            let trees = 0..view.forest.trees(tier).len() as u32;
+            relay.trees[tier as usize] = trees.map(|it| relay.verdict(view, tier, it)).collect();
+        }
+        relay.changed_slots[LOWER].extend(1..view.forest.graph().len());
+        relay.tell(view, &mut |_, _| {});
+        relay.changed_slots[LOWER] = Vec::new();
+        relay.holders.tell(|it| view.verdicts.giant(it), |_, _| {});
+        relay
+    }
+
+    /// Notes that the top has spoken of a port, or will not.
+    pub fn hear_of(&mut self, port: u32, tree: Option<(Tier, u32)>) {
+        if (port as usize) < self.awaited.len() {
+            self.awaited.remove(port as usize);
+        }
+        tree.inspect(|&(tier, tree)| self.changed_trees[tier as usize].push(tree));
+    }
+
+    pub fn awaited(&self) -> Vec<u32> {
+        self.awaited.ones().map(|it| it as u32).collect()
+    }
+
+    /// A lower tree goes by its own label if it has one, so that no alias of the top stands for too much at once.
+    #[inline]
+    fn verdict(&self, view: View, tier: Tier, number: u32) -> Option<Verdict> {
+        let mut tree = Some(view.forest.tree(tier, number)).filter(|it| it.size > 0)?;
+        if tree.label == 0 && tree.upper != 0 {
+            tree = view.forest.tree(Tier::Upper, view.forest.ring_tree(number).1);
+        }
+        match tree.label / view.middles {
+            0 => Some(Verdict::Ring(tree.ring())),
+            port if self.awaited.contains(port as usize) => None,
+            port => view.verdicts.of(port),
+        }
+    }
+
+    /// Tells the labels what has changed. The forest must have been repaired and published.
+    pub fn tell(&mut self, view: View, out: &mut impl FnMut(Home, FromTop)) {
+        let forest = view.forest;
+        self.slots.resize(forest.graph().len() as usize, Told::default());
+        for tier in [Tier::Lower, Tier::Upper] {
+            self.trees[tier as usize].resize(forest.trees(tier).len(), None);
+            for tree in self.unlabelled[tier as usize].drain(..) {
+                let port = forest.tree(tier, tree).label / view.middles;
+                if port != 0 {
+                    self.awaited.grow_and_insert(port as usize);
+                }
+                self.changed_trees[tier as usize].push(tree);
+            }
+        }
+        let mut lower = std::mem::take(&mut self.changed_trees[LOWER]);
+        for tree in std::mem::take(&mut self.changed_trees[UPPER]) {
+            if self.revise(view, Tier::Upper, tree).is_some() {
+                forest.walk(Tier::Upper, tree, &mut self.members);
+                lower.extend(self.members.iter().map(|&it| forest.tree_of_upper(it)));
+            }
+        }
+        lower.extend(self.changed_slots[UPPER].drain(..).map(|it| forest.tree_of_upper(it)));
+        lower.chunks(GROUP).for_each(|it| self.tell_trees(view, it, out));
+        let mut slots = std::mem::take(&mut self.changed_slots[LOWER]);
+        slots.chunks(GROUP).for_each(|it| self.tell_slots(view, it, out));
+        slots.clear();
+        self.changed_slots[LOWER] = slots;
+    }
+
+    /// Returns a tree's verdict, if it has one that its labels have not been sent.
+    #[inline]
+    fn revise(&mut self, view: View, tier: Tier, tree: u32) -> Option<Verdict> {
+        let verdict = self.verdict(view, tier, tree);
+        let old = std::mem::replace(&mut self.trees[tier as usize][tree as usize], verdict);
+        verdict.filter(|_| old != verdict)
+    }
+
+    fn tell_trees(&mut self, view: View, trees: &[u32], out: &mut impl FnMut(Home, FromTop)) {
+        let (forest, graph) = (view.forest, view.forest.graph());
+        for &tree in trees {
+            forest.prefetch_tree(Tier::Lower, tree);
+            prefetch(&self.trees[LOWER], tree as usize);
+        }
+        for tree in trees.iter().map(|&it| forest.tree(Tier::Lower, it)) {
+            graph.prefetch_vertex(tree.root);
+            view.verdicts.prefetch(tree.label / view.middles);
+        }
+        let mut members = std::mem::take(&mut self.members);
+        for &tree in trees {
+            let Some(verdict) = self.revise(view, Tier::Lower, tree) else { continue };
+            forest.walk(Tier::Lower, tree, &mut members);
+            members.retain(|&it| graph.at(it).home().is_none());
+            members.iter().take(GROUP).for_each(|&it| prefetch(&self.slots, it as usize));
+            members.iter().for_each(|&it| self.send(view, it, tree, Some(verdict), out));
+        }
+        self.members = members;
+    }
+
+    fn tell_slots(&mut self, view: View, slots: &[Slot], out: &mut impl FnMut(Home, FromTop)) {
+        slots.iter().for_each(|&it| prefetch(&self.slots, it as usize));
+        for &slot in slots {
+            let vertex = view.forest.graph().at(slot);
+            if vertex.home().is_none() && self.slots[slot as usize].tree != vertex.tree {
+                self.send(view, slot, vertex.tree, self.trees[LOWER][vertex.tree as usize], out);
+            }
+        }
+    }
+
+    /// Without a verdict, the label is in no tree, or will be sent one later.
+    #[inline]
+    fn send(
+        &mut self,
+        view: View,
+        slot: Slot,
+        tree: u32,
+        verdict: Option<Verdict>,
+        out: &mut impl FnMut(Home, FromTop),
+    ) {
+        let alias = if let Some(Verdict::Giant(alias)) = verdict { alias } else { 0 };
+        let old = std::mem::replace(&mut self.slots[slot as usize], Told { tree, alias }).alias;
+        if old == alias && (alias != 0 || verdict.is_none()) {
+            return;
+        }
+        let (label, worker) = (view.labels.label(slot), view.labels.worker(slot));
+        for (alias, delta) in [(old, -1), (alias, 1)].into_iter().filter(|it| it.0 != 0) {
+            self.holders.count(alias, worker, delta);
+        }
+        verdict.inspect(|&verdict| out(worker, FromTop::Verdict { label, verdict }));
+    }
+}

@@ -1,0 +1,270 @@
+//! A middle's state, and what it does with its messages.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use tidewater_dataflow::{Cells, Column, Scope};
+
+use super::relay::{Relay, View};
+use crate::fetch::GROUP;
+use crate::forest::{Bounds, Forest, SavedForest, Tier};
+use crate::ids::{Home, Label};
+use crate::middles::Middles;
+use crate::shard::{GhostLabels, SavedGhostLabels, SavedVerdicts, Sharing, Verdicts};
+use crate::top::{Batch, FromTop, Labels, Slots, ToTop};
+
+/// A message takes about as much of a budget as so many vertices of a repair do.
+const MESSAGE: usize = 4;
+
+#[derive(Clone)]
+pub struct SavedMiddle {
+    me: Option<Home>,
+    middles: Middles,
+    giant: u64,
+    forest: SavedForest,
+    pages: Column<u32>,
+    ghosts: SavedGhostLabels,
+    verdicts: SavedVerdicts,
+    derived: Arc<Mutex<Option<Derived>>>,
+}
+
+pub struct Middle<'a> {
+    me: Home,
+    saved: &'a SavedMiddle,
+    forest: Forest<'a>,
+    pages: Cells<'a, u32>,
+    ghosts: GhostLabels<'a>,
+    /// What the top has said of this middle's own labels.
+    verdicts: Verdicts<'a>,
+    derived: MappedMutexGuard<'a, Derived>,
+}
+
+/// What is not saved, and is rebuilt after a restore or a rollback.
+struct Derived {
+    generation: u64,
+    slots: Slots,
+    sharing: Sharing,
+    relay: Relay,
+    batch: Batch,
+    /// What waits to be handled: shards' reports, ghosts' labels, and the top's news.
+    reports: VecDeque<Vec<ToTop>>,
+    labels: Vec<(Label, Label, u32)>,
+    news: Vec<FromTop>,
+}
+
+/// What a middle sends, besides verdicts.
+#[derive(Default)]
+pub struct Out {
+    /// For other middles: a shard's label whose home that is, with its ghost's old label and new port.
+    pub labels: Vec<(Home, (Label, Label, u32))>,
+    pub reports: Vec<ToTop>,
+    /// Whether it has repaired, and so must be told when the top has finished.
+    pub has_repaired: bool,
+}
+
+impl SavedMiddle {
+    /// Every worker declares the state, and few use it.
+    pub fn new(scope: &Scope, middles: Middles, bounds: Bounds) -> Self {
+        Self {
+            me: middles.on(scope.worker().0 as Home),
+            middles,
+            giant: bounds.giant,
+            forest: SavedForest::new(scope, "middle", bounds),
+            pages: scope.column("middle pages"),
+            ghosts: SavedGhostLabels::new(scope, "middle", middles.count),
+            verdicts: SavedVerdicts::new(scope, "middle"),
+            derived: Arc::default(),
+        }
+    }
+
+    /// This worker's middle, if it has one.
+    pub fn lock(&self) -> Option<Middle<'_>> {
+        let me = self.me?;
+        let (mut derived, forest, pages) =
+            (self.derived.lock(), self.forest.lock(), self.pages.lock());
+        let (ghosts, verdicts) = (self.ghosts.lock(), self.verdicts.lock());
+        let (generation, middles) = (forest.generation(), self.middles);
+        derived.take_if(|it| it.generation != generation);
+        let derived = MutexGuard::map(derived, |it| {
+            it.get_or_insert_with(|| {
+                let (batch, reports, labels, news) = Default::default();
+                Derived {
+                    generation,
+                    slots: Slots::of(&pages, middles.workers),
+                    sharing: Sharing::of(&forest, &ghosts, me, middles.above(), self.giant),
+                    relay: Relay::of(self.view(&forest, &pages, &verdicts)),
+                    batch,
+                    reports,
+                    labels,
+                    news,
+                }
+            })
+        });
+        Some(Middle { me, saved: self, forest, pages, ghosts, verdicts, derived })
+    }
+
+    fn view<'a, 'f>(
+        &self,
+        forest: &'a Forest<'f>,
+        pages: &'a [u32],
+        verdicts: &'a Verdicts<'f>,
+    ) -> View<'a, 'f> {
+        let labels = Labels { pages, workers: self.middles.workers };
+        View { forest, labels, verdicts, middles: self.middles.count }
+    }
+}
+
+impl Middle<'_> {
+    /// Call it as an epoch opens.
+    pub fn open(&mut self, sweep: usize, epoch: u64) {
+        self.derived.sharing.begin_epoch();
+        self.forest.close_seams(sweep, epoch, &mut self.derived.relay);
+    }
+
+    /// This and the next two only queue their messages, for [`Self::work`].
+    pub fn hear_from_shard(&mut self, reports: Vec<ToTop>) {
+        self.derived.reports.push_back(reports);
+    }
+
+    pub fn hear_from_middle(&mut self, labels: Vec<(Label, Label, u32)>) {
+        self.derived.labels.extend(labels);
+    }
+
+    pub fn hear_from_top(&mut self, news: Vec<FromTop>) {
+        self.derived.news.extend(news);
+    }
+
+    /// Works until the budget is spent, and returns whether nothing is left to do for now.
+    pub fn work(
+        &mut self,
+        mut budget: usize,
+        out: &mut Out,
+        tell: &mut impl FnMut(Home, FromTop),
+    ) -> bool {
+        if !self.forest.is_repairing() {
+            // Half of the budget is left for the repair.
+            let kept = budget / 2;
+            while budget > kept
+                && let Some(reports) = self.derived.reports.pop_front()
+            {
+                self.apply(&reports);
+                budget = budget.saturating_sub(MESSAGE * reports.len()).max(kept);
+            }
+            self.apply_labels();
+        }
+        if self.forest.needs_repair() || self.derived.sharing.has_news() {
+            out.has_repaired = true;
+            let Derived { sharing, relay, .. } = &mut *self.derived;
+            if !self.forest.repair(&mut budget, relay) {
+                return false;
+            }
+            let labels = Labels { pages: &self.pages, workers: self.saved.middles.workers };
+            let mut tell_home =
+                |to, slot, _, old, new| out.labels.push((to, (labels.label(slot), old, new)));
+            sharing.publish(
+                (&mut self.forest, &self.ghosts),
+                relay,
+                (&mut tell_home, &mut out.reports),
+            );
+        }
+        self.pass_news_on(tell);
+        self.derived.reports.is_empty() && self.derived.labels.is_empty()
+    }
+
+    /// Call it when the top has said all that it will in this epoch, and that has been worked on.
+    pub fn finish(&mut self, tell: &mut impl FnMut(Home, FromTop)) {
+        let Derived { sharing, relay, .. } = &mut *self.derived;
+        relay.awaited().into_iter().for_each(|it| relay.hear_of(it, sharing.tree_of_port(it)));
+        relay.tell(self.saved.view(&self.forest, &self.pages, &self.verdicts), tell);
+        relay.holders.tell(|it| self.verdicts.giant(it), tell);
+    }
+
+    fn apply(&mut self, reports: &[ToTop]) {
+        let Derived { slots, batch, .. } = &mut *self.derived;
+        let first = self.forest.graph().len().max(1);
+        batch.add(reports, slots, &mut self.pages, &mut self.forest);
+        self.mark_ghosts(first);
+        let Derived { batch, relay, .. } = &mut *self.derived;
+        batch.apply(&mut self.forest, self.saved.giant, relay);
+    }
+
+    /// Gives the slots from `first` on their homes. A slot keeps its label, and a label its home, for ever.
+    fn mark_ghosts(&mut self, first: u32) {
+        let labels = Labels { pages: &self.pages, workers: self.saved.middles.workers };
+        for slot in first..self.forest.graph().len() {
+            let home =
+                Some(self.saved.middles.home_of(labels.label(slot))).filter(|&it| it != self.me);
+            self.forest.update(slot, &mut (), |it| it.set_home(home));
+        }
+    }
+
+    fn apply_labels(&mut self) {
+        let (first, Derived { slots, labels, .. }) =
+            (self.forest.graph().len().max(1), &mut *self.derived);
+        let slot = |(label, old, new)| {
+            (slots.get_or_add(label, &mut self.pages, &mut self.forest), (old, new))
+        };
+        let labels = Vec::from_iter(labels.drain(..).map(slot));
+        self.mark_ghosts(first);
+        let Derived { sharing, relay, .. } = &mut *self.derived;
+        for group in labels.chunks(GROUP) {
+            sharing.prefetch_all(&self.forest, &self.ghosts, group.iter().map(|it| it.0));
+            for &(slot, change) in group {
+                sharing.hear_from_ghost((&mut self.forest, &mut self.ghosts), slot, change, relay);
+            }
+        }
+    }
+
+    fn pass_news_on(&mut self, tell: &mut impl FnMut(Home, FromTop)) {
+        let (Derived { sharing, relay, news, .. }, count) =
+            (&mut *self.derived, self.saved.middles.count);
+        self.verdicts.hear(news, (0, count), &mut ());
+        for news in news.drain(..) {
+            match news {
+                FromTop::Verdict { label, .. } => {
+                    relay.hear_of(label / count, sharing.tree_of_port(label / count))
+                }
+                FromTop::Giant(giant) => relay.holders.hear(giant),
+                FromTop::Forget { .. } => {}
+            }
+        }
+        relay.tell(self.saved.view(&self.forest, &self.pages, &self.verdicts), tell);
+    }
+
+    /// The change since the last call in the digest of the rings that are whole here.
+    pub fn take_digest(&mut self) -> u64 {
+        self.forest.take_digest()
+    }
+
+    /// The digest of those rings, by a scan.
+    pub fn whole_digest(&self) -> u64 {
+        self.forest.whole_digest()
+    }
+
+    /// Once an epoch is solved, for a shard's label whose home is here: the label at the top that its ring has. If the
+    /// ring is whole here, it adds all of the ring's `labels` instead.
+    pub fn follow(&self, label: Label, labels: &mut Vec<Label>) -> Option<Label> {
+        let slot = self.derived.slots.get(label).expect("an open tree's label is known");
+        let (tier, tree) = self.forest.ring_tree(self.forest.graph().at(slot).tree);
+        let above = Some(self.forest.tree(tier, tree).label).filter(|&it| it != 0);
+        if above.is_none() {
+            self.list(tier, tree, labels);
+        }
+        above
+    }
+
+    /// Adds the shards' labels that one of this middle's own stands for. A tree with seams is left to its upper tree.
+    pub fn expand(&self, above: Label, labels: &mut Vec<Label>) {
+        let tree = self.derived.sharing.tree_of_port(above / self.saved.middles.count);
+        let whole = tree.filter(|&(tier, tree)| self.forest.tree(tier, tree).upper == 0);
+        whole.inspect(|&(tier, tree)| self.list(tier, tree, labels));
+    }
+
+    fn list(&self, tier: Tier, tree: u32, labels: &mut Vec<Label>) {
+        let (mut slots, workers) = (Vec::new(), self.saved.middles.workers);
+        self.forest.ring_members(tier, tree, &mut slots);
+        slots.retain(|&it| self.forest.graph().at(it).home().is_none());
+        labels.extend(slots.into_iter().map(|it| Labels { pages: &self.pages, workers }.label(it)));
+    }
+}

@@ -1,0 +1,60 @@
+//! Which tree has each of a worker's ports, and which ports of each [class](crate::middles) are free.
+
+use crate::forest::{Forest, Tier};
+use crate::ids::FIRST_PORT;
+use crate::middles::Middles;
+
+pub struct Ports {
+    /// By port, its tree or 0.
+    trees: Vec<(Tier, u32)>,
+    /// By class. Every port that `trees` has is in use or is here.
+    free: Vec<Vec<u32>>,
+}
+
+impl Ports {
+    pub fn of(forest: &Forest, middles: Middles) -> Self {
+        let mut trees = vec![(Tier::Lower, 0); FIRST_PORT as usize];
+        for tier in [Tier::Lower, Tier::Upper] {
+            for (tree, number) in forest.trees(tier).iter().zip(0..).filter(|it| it.0.label != 0) {
+                let port = (tree.label / middles.workers) as usize;
+                trees.resize(trees.len().max(port + 1), (tier, 0));
+                trees[port] = (tier, number);
+            }
+        }
+        let mut ports = Self { trees, free: vec![Vec::new(); middles.classes() as usize] };
+        for port in (FIRST_PORT..ports.len()).rev() {
+            if ports.tree(port).is_none() {
+                ports.give_back(port);
+            }
+        }
+        ports
+    }
+
+    /// No later port is in use.
+    pub fn len(&self) -> u32 {
+        self.trees.len() as u32
+    }
+
+    pub fn tree(&self, port: u32) -> Option<(Tier, u32)> {
+        self.trees.get(port as usize).copied().filter(|it| it.1 != 0)
+    }
+
+    #[inline]
+    pub fn take(&mut self, class: u32, tree: (Tier, u32)) -> u32 {
+        loop {
+            if let Some(port) = self.free[class as usize].pop() {
+                self.trees[port as usize] = tree;
+                return port;
+            }
+            self.trees.push((Tier::Lower, 0));
+            self.give_back(self.len() - 1);
+        }
+    }
+
+    #[inline]
+    pub fn give_back(&mut self, port: u32) {
+        self.trees[port as usize].1 = 0;
+        let class = port as usize % self.free.len();
+        self.free[class].push(port);
+    }
+}
