@@ -259,7 +259,9 @@ impl Sharing {
                 wishes.extend(before.or_else(beside).map(|class| (vertex.tree, class)));
             }
         }
-        wishes.sort_unstable();
+        // To sort by class too would favour one.
+        wishes.sort_by_key(|it| it.0);
+        wishes.dedup_by_key(|it| it.0);
         wishes
     }
 
