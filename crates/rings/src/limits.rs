@@ -14,10 +14,10 @@ pub struct Limits {
     pub full: u32,
     /// The same, at the top.
     pub top_full: u32,
-    /// How many middles there are, up to eight. A checkpoint needs as many as saved it.
+    /// The most middles, up to eight. A checkpoint needs as many as saved it.
     pub middles: u32,
-    /// With fewer workers there is only one.
-    pub split: u32,
+    /// There is one for so many workers.
+    pub workers_a_middle: u32,
     /// A tree that shares so many accounts has its edges kept by its neighbours' middles.
     pub heavy: u32,
     /// A ring of so many accounts is a *giant*: its trees are not told when its name or size changes.
@@ -51,8 +51,8 @@ impl Default for Limits {
             top_small: 512,
             full: 1 << 22,
             top_full: 1 << 19,
-            middles: 4,
-            split: 16,
+            middles: 6,
+            workers_a_middle: 8,
             heavy: 16,
             giant: 256,
             sweep: 10,
@@ -89,7 +89,7 @@ impl Limits {
             listed_one_in: one_of(&[1, 8, 10_000]).into(),
             step: one_of(&[1, 7, 1000]) as usize,
             middles: one_of(&[1, 2, 3, 4]),
-            split: 0,
+            workers_a_middle: 1,
             heavy: one_of(&[1, 2, 4, 16]),
             page: one_of(&[7, 50, 10_000]),
         }

@@ -21,7 +21,7 @@ pub struct Middles {
 
 impl Middles {
     pub fn new(workers: u32, limits: &Limits) -> Self {
-        let count = if workers >= limits.split { limits.middles.min(workers) } else { 1 };
+        let count = (workers / limits.workers_a_middle).clamp(1, limits.middles);
         Self { count, workers, heavy: limits.heavy }
     }
 

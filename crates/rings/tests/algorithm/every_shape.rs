@@ -32,7 +32,7 @@ fn many_failures(seed: u64) -> Vec<Ending> {
 
 fn many_trees() -> Limits {
     let (hub, small, full, top_full, giant, sweep) = (16, 4, 1024, 256, 32, 3);
-    let (born, piece, staged, split, heavy) = (64, 256, 128, 0, 4);
+    let (born, piece, staged, workers_a_middle, heavy) = (64, 256, 128, 1, 4);
     Limits {
         hub,
         small,
@@ -43,7 +43,7 @@ fn many_trees() -> Limits {
         born,
         piece,
         staged,
-        split,
+        workers_a_middle,
         heavy,
         ..Limits::default()
     }
