@@ -16,7 +16,7 @@ pub struct Limits {
     pub top_full: u32,
     /// The most middles, up to eight. A checkpoint needs as many as saved it.
     pub middles: u32,
-    /// There is one for so many workers.
+    /// There is one for so many workers, unless that makes only two or three.
     pub workers_a_middle: u32,
     /// A tree that shares so many accounts has its edges kept by its neighbours' middles.
     pub heavy: u32,

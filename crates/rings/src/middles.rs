@@ -7,6 +7,9 @@
 use crate::ids::{Home, Label, TOP};
 use crate::limits::Limits;
 
+/// Fewer middles than this would each work as hard as one does, for the ghosts between them.
+const FEWEST: u32 = 4;
+
 /// The middles have their workers to themselves if they are at most one in so many.
 const SPARED_ONE_IN: u32 = 8;
 
@@ -21,7 +24,8 @@ pub struct Middles {
 
 impl Middles {
     pub fn new(workers: u32, limits: &Limits) -> Self {
-        let count = (workers / limits.workers_a_middle).clamp(1, limits.middles);
+        let most = workers / limits.workers_a_middle;
+        let count = if most < FEWEST { 1 } else { most.min(limits.middles) };
         Self { count, workers, heavy: limits.heavy }
     }
 

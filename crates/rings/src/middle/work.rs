@@ -186,7 +186,8 @@ impl Middle<'_> {
         batch.add(reports, slots, &mut self.pages, &mut self.forest);
         self.mark_ghosts(first);
         let Derived { batch, relay, .. } = &mut *self.derived;
-        batch.apply(&mut self.forest, self.saved.giant, relay);
+        batch.weigh(&mut self.forest, self.saved.giant, relay);
+        batch.link(&mut self.forest, relay);
     }
 
     /// Gives the slots from `first` on their homes. A slot keeps its label, and a label its home, for ever.

@@ -42,7 +42,7 @@ impl Batch {
     }
 
     /// A label with a `giant`'s accounts stays in a tree even with no edge.
-    pub fn apply(&mut self, forest: &mut Forest, giant: u64, witness: &mut impl Witness) {
+    pub fn weigh(&mut self, forest: &mut Forest, giant: u64, witness: &mut impl Witness) {
         for group in self.weighed.chunks(GROUP) {
             group.iter().for_each(|it| forest.prefetch_to_weigh(it.0));
             group.iter().for_each(|it| forest.prefetch_tree_of(it.0));
@@ -50,6 +50,10 @@ impl Batch {
                 forest.weigh(slot, totals, totals.accounts >= giant, witness);
             }
         }
+        self.weighed.clear();
+    }
+
+    pub fn link(&mut self, forest: &mut Forest, witness: &mut impl Witness) {
         for group in self.added.chunks(GROUP).chain(self.removed.chunks(GROUP)) {
             let graph = forest.graph();
             for &(a, b, _) in group {
@@ -62,7 +66,6 @@ impl Batch {
             }
             group.iter().for_each(|&(a, b, delta)| _ = forest.add(a, b, delta.into(), witness));
         }
-        self.weighed.clear();
         self.added.clear();
         self.removed.clear();
     }

@@ -1,4 +1,6 @@
-//! The top: a forest whose vertices are the shards' open trees, and which lasts from one epoch to the next.
+//! The top: a forest whose vertices are open trees, and which lasts from one epoch to the next.
+//!
+//! Its shards, or workers, are the [middles](crate::middle).
 //!
 //! Shards tell it each label's totals, and which labels share an account. After each repair it tells each
 //! label whose ring has changed. The labels of a giant are told an *alias*, which is their tree here. Only the workers

@@ -6,18 +6,16 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_dataflow::{Cells, Column, Scope};
 
+use super::batch::Batch;
 use super::messages::{FromTop, ToTop};
 use super::slots::{Labels, Slots};
 use super::verdicts::{InPlace, Verdicts};
-use crate::fetch::push_if;
-use crate::forest::{Bounds, Forest, SavedForest, Tier, Totals};
+use crate::forest::{Bounds, Forest, SavedForest, Tier};
 
 /// Before the close, a repair waits until it has a message for so many of the vertices that the last one placed.
 const PLACED_A_MESSAGE: u64 = 2;
 /// While more are waiting, a repair follows about so many messages, whose vertices are then still in the cache.
 const BATCH: u64 = if cfg!(test) { 20 } else { 1024 };
-/// So many messages are prefetched together.
-const GROUP: usize = 128;
 
 #[derive(Clone)]
 pub struct SavedTop {
@@ -32,9 +30,7 @@ pub struct SavedTop {
 struct Cache {
     generation: Option<u64>,
     inbox: VecDeque<Vec<ToTop>>,
-    /// Scratch: some messages by slot. The edges that come are apart from those that go.
-    weighed: Vec<(u32, Totals)>,
-    edges: [Vec<(u32, u32, i8)>; 2],
+    batch: Batch,
     slots: Slots,
     verdicts: Verdicts,
     /// The messages since the last repair, the vertices that it placed, and those that all have placed.
@@ -143,49 +139,10 @@ impl<'a> Top<'a> {
 
     /// Messages of one kind are applied together, so that the processor can foresee more branches.
     fn apply(&mut self, messages: &[ToTop]) {
-        let (forest, pages) = (&mut self.forest, &mut self.pages);
-        let Cache { slots, edges, weighed, verdicts, heard, .. } = &mut *self.cache;
-        let [added, removed] = edges;
-        for message in messages {
-            match *message {
-                ToTop::Totals { label, totals } => {
-                    weighed.push((slots.get_or_add(label, pages, forest), totals));
-                }
-                ToTop::Edge { a, b, delta } => {
-                    let a = slots.get_or_add(a, pages, forest);
-                    let edge = (a, slots.get_or_add(b, pages, forest), delta);
-                    push_if(added, delta > 0, edge);
-                    push_if(removed, delta < 0, edge);
-                }
-            }
-        }
-        for group in weighed.chunks(GROUP) {
-            group.iter().for_each(|it| forest.prefetch_to_weigh(it.0));
-            group.iter().for_each(|it| forest.prefetch_tree_of(it.0));
-            for &(slot, totals) in group {
-                forest.weigh(
-                    slot,
-                    totals,
-                    totals.accounts >= self.saved.giant,
-                    &mut InPlace(verdicts),
-                );
-            }
-        }
-        for group in added.chunks(GROUP).chain(removed.chunks(GROUP)) {
-            let graph = forest.graph();
-            for &(a, b, _) in group {
-                graph.prefetch_to_write(a);
-                graph.prefetch_to_write(b);
-            }
-            for &(a, b, _) in group {
-                graph.prefetch_list(a, b);
-                graph.prefetch_list(b, a);
-            }
-            group.iter().for_each(|&(a, b, delta)| _ = forest.add(a, b, delta.into(), verdicts));
-        }
-        weighed.clear();
-        added.clear();
-        removed.clear();
+        let Cache { slots, batch, verdicts, heard, .. } = &mut *self.cache;
+        batch.add(messages, slots, &mut self.pages, &mut self.forest);
+        batch.weigh(&mut self.forest, self.saved.giant, &mut InPlace(verdicts));
+        batch.link(&mut self.forest, verdicts);
         *heard += messages.len() as u64;
     }
 
