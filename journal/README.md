@@ -175,7 +175,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [rings-tail](rings-tail.md) | Dissolve a ring in three hops, send a loss straight to one piece, and hurry deep losses after the close. |
 | [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |
 | [segments](segments.md) | Solve a small graph of connected groups, so that an epoch's cost follows its changes. It replaced the ranked trees, though ordinary days are slower. |
-| [shipping-ghosts](shipping-ghosts.md) | Ghosts were built as a new crate and swapped in whole. Shards are cheap and an epoch has fewer hops, but the top's one thread limits the rate, and no rule that we found takes much of its traffic away. |
+| [shipping-ghosts](shipping-ghosts.md) | Ghosts were built as a new crate and swapped in whole. Shards are cheap, but the top's one thread could not keep up, so a few middle forests now take most of its work. |
 | [stages-around-the-rings](stages-around-the-rings.md) | Changes go straight to the rings, and an optional stage corrects the sums of the pairs that are sighted or may not connect. |
 | [working-ahead](working-ahead.md) | The stages guess what only the close can tell, and put it right afterwards. |
 

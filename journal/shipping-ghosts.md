@@ -1,7 +1,7 @@
 # Shipping ghosts in place of segments
 
-**The rings job.** Ghosts were built as a new crate and swapped in whole. Shards are cheap and an epoch has fewer hops,
-but the top's one thread limits the rate, and no rule that we found takes much of its traffic away.
+**The rings job.** Ghosts were built as a new crate and swapped in whole. Shards are cheap, but the top's one thread
+could not keep up, so a few middle forests now take most of its work.
 
 [The experiment](fresh-rings.md) has the algorithm and its terms, and [the job's page](../crates/rings/README.md) says
 what was built. [Columns](columns.md), [the load](placing-a-load.md) and [the conversion](converting-segments.md) have
@@ -84,6 +84,38 @@ between two shards has. Only 500 to 2,100 change label.
 | A tree whose neighbours all have many edges is settled on its own shard | Not built. Such trees are in 3 to 17% of the messages. |
 | A late epoch is sent on in portions of 1,024 changes, so that the top starts sooner | With 8 workers, half of the reports had come after 60 to 100 ms, against 90 to 120. It took 2.7 times the steps, and the epoch ended no sooner. We dropped it. |
 
+## A middle level
+
+On real machines the top needed about 2.5 times less work than tuning had left it. So we asked what the same algorithm
+would do one level up. [A patch](../experiments/the-job-on-its-own-top.patch) feeds the job its own top's traffic, with
+labels as accounts. On five seeds, four middles left the top 17 to 50% of its messages, and each took 30 to 40%. Moves
+at that level gained under a tenth, so we left them out.
+
+That estimate had a directory of labels, which costs up to three hops. What we built has none. A port's remainder names
+its middle, and the shard guesses its neighbour's. It adds three hops: from middle to middle, up to the top, and down
+again.
+
+These are single runs at scale 0.02 with 48 workers, over epochs 20 to 39, on a machine that was twice overloaded. Times
+may be off by half. The build with one top also lacked two later gains, of about a fifth together, so the ratios flatter
+the middles. Cells are the top's messages and ms an epoch, and then the busiest middle's.
+
+| Middles | Seed 8101 | Seed 40710 | Seed 1 |
+|---|--:|--:|--:|
+| None | 30,100 in 10.6 | 42,700 in 11.8 | 46,700 in 9.6 |
+| 4 | 9,900 in 3.1; 7,800 in 4.7 | 19,900 in 4.1; 11,000 in 6.3 | 15,800 in 2.5; 13,400 in 8.0 |
+| **6** | 11,000 in 3.1; 5,700 in 3.6 | 22,200 in 4.7; 7,500 in 4.8 | 23,400 in 4.0; 10,900 in 7.6 |
+| 8 | 11,200 in 4.2; 4,100 in 4.7 | 23,400 in 5.1; 5,800 in 4.0 | 29,300 in 5.6; 6,400 in 6.4 |
+
+**With six, the busiest thread has 2.9, 2.5 and 1.3 times less to do.** A middle takes two to three times as long for a
+message as the top did, since it also publishes, and hears from ghosts. So all of this level together costs two to four
+times the CPU. More middles leave more for the top, so this will not carry five times the rate.
+
+With two middles the busiest thread gained almost nothing on `ordinary`, and lost a quarter to three fifths on awkward
+shapes. So a cluster with under 32 workers has one.
+
+A tree that could follow several neighbours at first took the highest class. On seed 1, two thirds of the traffic then
+drifted to one middle.
+
 ## Where pairs of new accounts are born
 
 The plan gave one shard 65,536 pairs at a time, so that a knot of new accounts is born whole. With 16,384, at scale 0.02
@@ -104,8 +136,9 @@ applied 1.2 to 1.6 times, and the top heard 0 to 4% more on `ordinary`, and 23% 
 
 ## What is left
 
-- **The top is one thread.** Once it is behind it also idles while the shards seal their journals, open the next epoch
-  and pass its rows on. Sealing alone was a quarter of a shard's time.
+- **The top and each middle are one thread,** and only worker 0 is kept off slow machines. Once the top is behind, it
+  also idles while the shards seal their journals, open the next epoch and pass its rows on. Sealing alone was a quarter
+  of a shard's time.
 - **A flood on an account that is not yet a hub** falls on one owner and one home until the news has spread. Segments
   had deputies for that.
 - **The awkward shapes** were checked for their answers, and not timed against segments.
