@@ -133,6 +133,6 @@ def measure(name: str) -> str:
 
 
 print(f"{'':26}" + "".join(f"{it:>9}" for it in ("before", "open", "peak", "kept", "forecast")))
-with ThreadPoolExecutor(4) as pool:
+with ThreadPoolExecutor(3) as pool:
     for line in pool.map(measure, [it for it in CASES if any(part in it for part in sys.argv[1:] or [""])]):
         print(line, flush=True)

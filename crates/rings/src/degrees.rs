@@ -7,8 +7,8 @@ use crate::graph::Vertex;
 use crate::ids::Slot;
 use crate::shard::Shard;
 
-/// The neighbours of an account with fewer links at its home are not read.
-const READ_FROM: u64 = 4;
+/// The neighbours of an account with fewer links at its home and ghosts are not read.
+const READ_FROM: u64 = 8;
 
 /// Some link ends of an account, whatever their sums.
 #[derive(Clone, Copy)]
@@ -37,12 +37,12 @@ pub fn degree_of(slot: Slot, shard: &Shard, shards: u32) -> Option<Degree> {
         return None;
     }
     let live = u64::from(vertex.degree());
-    let here = if vertex.owes() { graph.ends(slot).count() as u64 } else { live };
+    let here = live + graph.debts(slot).count() as u64;
     let elsewhere = match shard.ghosts(slot).count() as u64 {
         _ if is_hub => 0,
-        ghosts if ghosts == 0 || here < READ_FROM => ghosts,
+        ghosts if ghosts == 0 || here + ghosts < READ_FROM => ghosts,
         ghosts => {
-            let far = graph.ends(slot).map(|end| graph.at(end.0));
+            let far = graph.neighbours(slot).chain(graph.debts(slot)).map(|it| graph.at(it));
             let away = far.filter(|it| it.home().is_some() && shard.hubs.home(it.id).is_none());
             ghosts.max(away.count() as u64)
         }

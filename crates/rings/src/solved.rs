@@ -181,7 +181,8 @@ impl Solved {
     /// They are in no order, and may be more than are wanted.
     fn smallest_of(&mut self, part: &Settled, wanted: Wanted, shard: &Shard) -> Vec<u64> {
         let Settled { segment, old, ring, accounts, .. } = *part;
-        let is_large = accounts >= LISTED_FROM as u64;
+        // To find even a few stayers of a giant takes a pass over all open trees.
+        let is_large = accounts >= LISTED_FROM as u64 || self.parts().is_rest_of_giant(segment);
         if is_large && let Some(found) = self.read(ring, Some(segment), wanted, shard) {
             return found;
         }

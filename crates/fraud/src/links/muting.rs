@@ -119,6 +119,16 @@ impl Muting {
         self.limits.now().iter().map(|(kind, &limit)| (kind.clone(), limit)).collect()
     }
 
+    /// By the place of a kind.
+    pub fn limit_of_kind(&self) -> &[u64; 16] {
+        &self.limit_of_kind
+    }
+
+    /// While some limit is set.
+    pub fn degree(&self, account: u64) -> u64 {
+        self.degrees.lock().get(&account).copied().unwrap_or(0)
+    }
+
     pub fn muted(&self) -> Locked<'_, u64, ()> {
         self.muted.now()
     }

@@ -192,6 +192,10 @@ impl Stage for Links {
         };
         // While any worker has a sighting, the stage runs on all.
         let may_have_sightings = has_run.unwrap_or(graph.epoch() > Epoch(0));
+        if may_have_sightings {
+            let hubs = findings.groups.doubtful_hubs(self.muting.limit_of_kind());
+            out.extend(hubs.map(|it| Note::Doubt(graph.worker(), it)));
+        }
         self.surveyor.take(findings, may_have_sightings);
         may_have_sightings
     }
@@ -209,6 +213,8 @@ impl Stage for Links {
     fn hear_note(&mut self, note: Note, out: &mut Vec<Note>) {
         match note {
             Note::Passing(account, links) => self.muting.add_passing(account, links),
+            Note::Doubt(worker, hub) => out.push(Note::Degree(worker, hub, self.muting.degree(hub))),
+            Note::Degree(_, hub, degree) => self.surveyor.hear_degree(hub, degree),
             Note::Part(part) => self.surveyor.hear_part(&part, out),
             Note::Sum(_, sum) => self.surveyor.hear_sum(*sum),
         }

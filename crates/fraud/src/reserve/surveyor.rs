@@ -1,10 +1,13 @@
 //! Brings what the workers find as an epoch begins into each one's exposure.
 //!
 //! ```text
-//!  keepers ─ Passing ─▶ owners          every worker ─ Part ─▶ worker 0 ─ Sum ─▶ every worker
+//!  keepers ─ Passing ─▶ owners                 every worker ─ Part ─▶ worker 0 ─ Sum ─▶ every worker
+//!  any worker ─ Doubt ─▶ owner ─ Degree ─▶ back
 //! ```
 //!
 //! A worker's own findings wait for that sum. So an epoch's rows stay awaited until all that they made is counted.
+
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Keyed, Router, WorkerId};
@@ -19,6 +22,9 @@ use crate::pair::{Pair, Record};
 pub enum Note {
     /// While those are counted afresh: only sightings hold so many more of an account's cut links.
     Passing(u64, i64),
+    /// That worker would like to know this hub's degree, and is told.
+    Doubt(WorkerId, u64),
+    Degree(WorkerId, u64, u64),
     Part(Box<Lapsing>),
     Sum(WorkerId, Box<Lapsing>),
 }
@@ -36,9 +42,9 @@ pub struct Surveyor {
 impl Routed for Note {
     fn worker(&self, router: &Router) -> WorkerId {
         match self {
-            Self::Passing(account, _) => router.worker_for(account),
+            Self::Passing(account, _) | Self::Doubt(_, account) => router.worker_for(account),
             Self::Part(_) => WorkerId(0),
-            Self::Sum(worker, _) => *worker,
+            Self::Sum(worker, _) | Self::Degree(worker, ..) => *worker,
         }
     }
 }
@@ -54,6 +60,11 @@ impl Surveyor {
             true => self.waiting = Some(findings),
             false => self.exposure.lock().adopt(findings),
         }
+    }
+
+    pub fn hear_degree(&mut self, hub: u64, degree: u64) {
+        let findings = self.waiting.as_mut().expect("the sum comes a round later");
+        Arc::make_mut(&mut findings.groups).set_degree(hub, degree);
     }
 
     /// Completes this worker's part of the sum, which has only the counts of `sightings`.

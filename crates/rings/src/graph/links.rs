@@ -129,10 +129,14 @@ impl Graph<'_> {
         self.list(slot).iter().copied().filter(|&it| it != 0)
     }
 
+    /// The far ends of a vertex's links whose sums are below zero.
+    pub fn debts(&self, slot: u32) -> impl Iterator<Item = u32> {
+        self.at(slot).owes().then(|| self.cache.sums.debts(slot)).into_iter().flatten()
+    }
+
     /// The far end and the sum of each of a vertex's links, also of those whose sum is below zero.
     pub fn ends(&self, slot: u32) -> impl Iterator<Item = (u32, i64)> {
-        let debts = self.at(slot).owes().then(|| self.cache.sums.debts(slot));
-        let debts = debts.into_iter().flatten().map(move |far| (far, self.sum(slot, far)));
+        let debts = self.debts(slot).map(move |far| (far, self.sum(slot, far)));
         self.neighbours(slot).map(move |far| (far, self.live_sum(slot, far))).chain(debts)
     }
 
