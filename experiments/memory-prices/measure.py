@@ -3,6 +3,7 @@
 
 Run it from the project's root, with TIDEWATER naming a built program. The arguments are parts of the cases' names.
 `open` is the growth before the close, `peak` the most that the next two epochs reach, and `kept` what is left then.
+The budget is so large that its margin hides the first 1.6 GiB of the job's reserve from `forecast`.
 """
 
 import itertools
@@ -80,6 +81,10 @@ CASES: dict[str, Callable[[], list[list[Rows]]]] = {
         f"release {it}, flagged": lambda it=it: [[links(it), marks("flags", it), limit(2)], [limit(0)]]
         for it in ("star", "devices")
     },
+    "release tree": lambda: [[links("tree"), limit(1)], [limit(0)]],
+    "release chain": lambda: [[links("pairs")], [links("chain"), limit(1)], [limit(0)]],
+    "cut chain": lambda: [[links("pairs")], [links("chain")], [limit(1)]],
+    "load pairs, one flag": lambda: [[links("pairs"), marks("flags", "star")]],
     **{f"sight {it}": lambda it=it: [[sightings(it)]] for it in ("pairs", "dense")},
     **{f"lapse {it}": lambda it=it: [[sightings(it, 5)], []] for it in ("pairs", "star", "dense")},
     "lapse pairs, flagged": lambda: [[sightings("pairs", 5), marks("flags", "pairs")], []],

@@ -61,7 +61,8 @@ const GUESS_WEIGHT_BYTES: f64 = 256.0 * 1024.0;
 /// expand 64-fold. But between them they add no more than so many times that state.
 const MOST_REWORK: f64 = 3.0;
 /// Records that busy operators have taken in may not have reached their full size. So the expansion
-/// then falls only to this part of itself at each measurement, which halves it in about two seconds.
+/// then falls only to this part of itself at each measurement, which halves it in about two seconds. That holds
+/// only for the input that it was measured on: what has been computed since counts as the usual.
 const KEPT: f64 = 0.97;
 /// What a process takes for itself when its threads first meet input, however little there is.
 const OWN_BUFFER_BYTES: u64 = 32 << 20;
@@ -183,13 +184,15 @@ struct Basis {
     growth: u64,
     computed: u64,
     expansion: f64,
+    /// Whether that is still what is left of assuming the most.
+    is_guess: bool,
 }
 
 impl Basis {
     /// A process that has held no workers can only go by what the checkpoint's writer measured.
     fn of_checkpoint(state: &State, unfinished: Epoch) -> Basis {
         let settled = state.checkpoint().map_or(0, worker_memory_of);
-        Basis { settled, unfinished, expansion: MAX_EXPANSION, ..Basis::default() }
+        Basis { settled, unfinished, expansion: MAX_EXPANSION, is_guess: true, ..Basis::default() }
     }
 
     /// Measures the unfinished epoch, of which so many bytes of `input` have been `computed`. The first
@@ -199,10 +202,16 @@ impl Basis {
         let unexplained = grown.saturating_sub(computed * LOW_EXPANSION);
         self.buffers = unexplained.min(own_buffers.saturating_sub(self.settled));
         self.buffers = self.buffers.max(grown.saturating_sub(input * MAX_EXPANSION as u64));
+        let weight = |computed| computed as f64 + GUESS_WEIGHT_BYTES;
+        // A guess at the worst stands for any input.
+        let share = if self.is_guess { 1.0 } else { weight(self.computed) / weight(computed) };
+        let kept =
+            self.expansion - (self.expansion - USUAL_EXPANSION).max(0.0) * (1.0 - share.min(1.0));
         (self.growth, self.computed) = (grown - self.buffers, computed);
-        let measured = (self.growth as f64 + USUAL_EXPANSION * GUESS_WEIGHT_BYTES)
-            / (computed as f64 + GUESS_WEIGHT_BYTES);
-        let at_least = if activity == Activity::Idle { 0.0 } else { KEPT * self.expansion };
+        let measured =
+            (self.growth as f64 + USUAL_EXPANSION * GUESS_WEIGHT_BYTES) / weight(computed);
+        let at_least = if activity == Activity::Idle { 0.0 } else { KEPT * kept };
+        self.is_guess &= measured < at_least;
         self.expansion = measured.clamp(at_least, MAX_EXPANSION);
     }
 
@@ -288,7 +297,7 @@ impl Memory {
             basis.settled = basis.settled.max(size);
             (basis.buffers, basis.growth, basis.computed) = (0, 0, 0);
             if activity != Activity::Recovering {
-                basis.expansion = USUAL_EXPANSION;
+                (basis.expansion, basis.is_guess) = (USUAL_EXPANSION, false);
             }
         }
         if activity != Activity::Recovering {

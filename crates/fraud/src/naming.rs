@@ -19,7 +19,7 @@ use crate::code::{first_choice, neighbourhood, registrar};
 use crate::inputs::{Fact, Says};
 use crate::names::{Registrar, Unsettled};
 use crate::newcomers::{Mention, Place};
-use crate::reserve::{SharedExposure, Unnamed};
+use crate::reserve::SharedExposure;
 use crate::text::Text;
 
 /// How many ids are fetched from memory together.
@@ -176,7 +176,7 @@ impl Namer {
             }
         }
         let ids = (unsettled.newcomers.len() - before) as u64;
-        self.exposure.lock().unnamed.entry(epoch).or_default().add(Unnamed { ids, links: 0 });
+        *self.exposure.lock().unnamed.entry(epoch).or_default() += ids;
         unsettled.newcomers.is_contested()
     }
 

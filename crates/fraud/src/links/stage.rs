@@ -213,7 +213,9 @@ impl Stage for Links {
     fn hear_note(&mut self, note: Note, out: &mut Vec<Note>) {
         match note {
             Note::Passing(account, links) => self.muting.add_passing(account, links),
-            Note::Doubt(worker, hub) => out.push(Note::Degree(worker, hub, self.muting.degree(hub))),
+            Note::Doubt(worker, hub) => {
+                out.push(Note::Degree(worker, hub, self.muting.degree(hub)))
+            }
             Note::Degree(_, hub, degree) => self.surveyor.hear_degree(hub, degree),
             Note::Part(part) => self.surveyor.hear_part(&part, out),
             Note::Sum(_, sum) => self.surveyor.hear_sum(*sum),

@@ -14,7 +14,7 @@ mod survey;
 mod surveyor;
 mod tally;
 
-pub use exposure::{Findings, MOST_MARKS_HEARD, SharedExposure, Unnamed};
+pub use exposure::{Findings, MOST_MARKS_HEARD, SharedExposure};
 pub use lapsing::{Lapsing, OverLimits};
 pub use prices::MOST_WATCHED;
 pub use survey::Survey;

@@ -1,10 +1,10 @@
 //! What each kind of work takes.
 //!
-//! The prices are peaks of the whole process. `journal/reserving-for-the-stages.md` has the measurements.
+//! The prices are peaks of the whole process. `journal/stages-on-ghosts.md` has the measurements.
 
 /// Bytes for a link that is cut, and for one that is released. Its keeper has [`KEPT_LINK`] of them.
-const CUT_LINK: u64 = 170;
-const RELEASED_LINK: u64 = 300;
+const CUT_LINK: u64 = 200;
+const RELEASED_LINK: u64 = 150;
 pub const KEPT_LINK: u64 = 100;
 /// For a sighting that lapses, on its keeper.
 pub const LAPSED_LINK: u64 = 80;
@@ -12,26 +12,26 @@ pub const LAPSED_LINK: u64 = 80;
 const EARLIER_LAPSE: u64 = 150;
 /// For an account that is parted from its ring, or joined to one, and on top if it is watched.
 const PARTED_ACCOUNT: u64 = 400;
-const JOINED_ACCOUNT: u64 = 700;
+const JOINED_ACCOUNT: u64 = 450;
 const WATCHED_ACCOUNT: u64 = 600;
 /// So many of a flagged ring's accounts are *watched*, and priced for an alert of their own. The parts that a larger
 /// ring sheds have nearly all the same alert.
 pub const MOST_WATCHED: u64 = 64;
-/// On top for any parted account, once there are flags. One link can bring a flag into any ring.
+/// On top for any parted or new account, once there are flags. One link can bring a flag into any ring.
 const SHED_ACCOUNT: u64 = 100;
 /// For an account that only loses a cut link.
 const RECOUNTED_ACCOUNT: u64 = 250;
-/// For an old ring that gains a link out, and so is solved as a segment.
-const OPENED_RING: u64 = 750;
-/// For a new account that is linked to an old one, and so is solved by itself. A worker's first so many
-/// take more, as the tables of its plans grow, and so do released ones.
-const ATTACHED_ACCOUNT: u64 = 600;
-const PLANNED_ACCOUNT: u64 = 700;
-const MOST_PLANNED: u64 = 1 << 17;
+/// For an old ring that a link has joined to another before the close.
+const JOINED_RING: u64 = 300;
+/// For a new account, which a load may have yet to give its vertex. After the first epoch it has a history too.
+const FIRST_ACCOUNT: u64 = 80;
+const NEW_ACCOUNT: u64 = 180;
+/// On top for one that is linked to an old account.
+const ATTACHED_ACCOUNT: u64 = 250;
 /// For a new text id: its code, and the account that it then becomes.
 const NAMED_ACCOUNT: u64 = 200;
 /// For a text id that a lapse leaves unused.
-const UNUSED_ID: u64 = 125;
+const UNUSED_ID: u64 = 175;
 /// For each account, when the first limit is set.
 const COUNTED_ACCOUNT: u64 = 40;
 /// For a row that a stage handles, beyond what it takes before the close.
@@ -74,18 +74,20 @@ pub struct Work {
     pub may_have_flags: bool,
     pub has_text_ids: bool,
     /// The accounts and rings that have the prices of these names.
+    pub first: u64,
+    pub new: u64,
     pub attached: u64,
-    pub opened: u64,
+    pub joined_rings: u64,
     pub named: u64,
     pub counted: u64,
 }
 
 impl Work {
     pub fn bytes(self) -> u64 {
-        let Work { cut, sighted, freed_awaited, accounts, attached, opened, .. } = self;
+        let Work { cut, sighted, freed_awaited, accounts, attached, joined_rings, .. } = self;
         let released = self.released + self.freed;
         // An awaited sighting may bring two accounts.
-        let joining = released + attached + opened + (2 * sighted).max(freed_awaited);
+        let joining = released + attached + joined_rings + (2 * sighted).max(freed_awaited);
         let watched = self.watched + if self.may_have_flags { joining } else { 0 };
         let lapsing = self.lapsed + self.lapsed_cut + sighted;
         let freeing = sighted.min(self.freeing);
@@ -93,8 +95,7 @@ impl Work {
         let gone = lapsing + self.removed - sighted.min(freed_awaited) + freeing;
         let joined = (released + 2 * sighted).min(accounts);
         let parted = (cut + gone).min(accounts + 2 * sighted - joined);
-        let planned = (attached + self.released.min(joined)).min(MOST_PLANNED);
-        // A new account is solved by itself either now, or when it is released.
+        // A new account joins a ring either now, or when it is released.
         let joined = joined.max(released.min(accounts) + freed_awaited.saturating_sub(attached));
         // A cut link parts no account when it lapses, but takes more than one that connects.
         let recounted = parted.saturating_sub(cut + gone - self.lapsed_cut - freeing);
@@ -113,12 +114,13 @@ impl Work {
             + recounted * RECOUNTED_ACCOUNT
             + self.cut_unsurveyed * (CUT_LINK + PARTED_ACCOUNT)
             + joined * JOINED_ACCOUNT
-            + (parted + gone.min(parted) + joined + attached + opened).min(watched)
+            + (parted + gone.min(parted) + joined + attached + joined_rings).min(watched)
                 * WATCHED_ACCOUNT
-            + if self.may_have_flags { parted * SHED_ACCOUNT } else { 0 }
-            + opened * OPENED_RING
+            + if self.may_have_flags { (parted + self.first + self.new) * SHED_ACCOUNT } else { 0 }
+            + joined_rings * JOINED_RING
+            + self.first * FIRST_ACCOUNT
+            + self.new * NEW_ACCOUNT
             + attached * ATTACHED_ACCOUNT
-            + planned * PLANNED_ACCOUNT
             + self.named * NAMED_ACCOUNT
             + unused * UNUSED_ID
             + self.counted * COUNTED_ACCOUNT
