@@ -8,7 +8,7 @@ use std::marker::PhantomData;
 
 use foldhash::fast::FixedState;
 
-use crate::ids::SegmentId;
+use crate::ids::PartId;
 
 pub type Map<K, V> = hashbrown::HashMap<K, V, PublicHash<K>>;
 
@@ -18,7 +18,7 @@ pub trait OwnKey {}
 /// Slots and labels, which are given out in order.
 impl OwnKey for u32 {}
 impl OwnKey for (u32, u32) {}
-impl OwnKey for SegmentId {}
+impl OwnKey for PartId {}
 
 #[derive(Clone)]
 pub struct PublicHash<K>(PhantomData<K>);

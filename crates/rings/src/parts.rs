@@ -9,7 +9,7 @@ use crate::forest::Tier;
 use crate::history::Journal;
 use crate::history::comparison::{Comparison, Outcome, Stayers, alias_of};
 use crate::history::trees::{each_stayer, lower_trees, trees_in_giants};
-use crate::ids::{SegmentId, Slot};
+use crate::ids::{PartId, Slot};
 use crate::look_up::Ring;
 use crate::map::Map;
 use crate::shard::Shard;
@@ -18,7 +18,7 @@ use crate::shard::Shard;
 #[derive(Clone, Copy, Debug)]
 pub struct Settled {
     /// Which part they are.
-    pub segment: SegmentId,
+    pub id: PartId,
     /// How many they are, which is at least one.
     pub accounts: u64,
     /// The smallest of them. For those that have stayed in a giant it is only a lower bound.
@@ -170,22 +170,22 @@ impl Parts {
     }
 
     /// Whether a part is all that have stayed in a giant, and so has no exact `least`.
-    pub fn is_rest_of_giant(&self, id: SegmentId) -> bool {
+    pub fn is_rest_of_giant(&self, id: PartId) -> bool {
         matches!(self.contents[id.0 as usize], Contents::Giant(_))
     }
 
     /// The part of an account that is at home here, if it is in one.
-    pub fn of_slot(&self, shard: &Shard, slot: Slot) -> Option<SegmentId> {
+    pub fn of_slot(&self, shard: &Shard, slot: Slot) -> Option<PartId> {
         let tree = shard.forest.graph().at(slot).tree;
         let place = match self.newcomers.contains(slot as usize) {
             true => self.by_slot.get(&slot),
             false => self.by_tree.get(&tree).or_else(|| self.by_alias.get(&alias_of(shard, tree)?)),
         };
-        place.map(|&it| SegmentId(it))
+        place.map(|&it| PartId(it))
     }
 
     /// Appends a part's slots. An account that has lost its links as it moved here may have none.
-    pub fn members(&self, shard: &Shard, SegmentId(place): SegmentId, slots: &mut Vec<Slot>) {
+    pub fn members(&self, shard: &Shard, PartId(place): PartId, slots: &mut Vec<Slot>) {
         let trees = match &self.contents[place as usize] {
             Contents::Tree(tree) => vec![*tree],
             Contents::Giant(others) => {
@@ -230,8 +230,8 @@ impl Parts {
         contents: Contents,
     ) -> u32 {
         let (place, stays) = (self.settled.len() as u32, comparison.stays(old, new));
-        let segment = SegmentId(place);
-        self.settled.push(Settled { segment, accounts, least, old, ring: new.ring, stays });
+        let id = PartId(place);
+        self.settled.push(Settled { id, accounts, least, old, ring: new.ring, stays });
         self.contents.push(contents);
         place
     }

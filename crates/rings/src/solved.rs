@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use tidewater_dataflow::Epoch;
 
 use crate::history::Journal;
-use crate::ids::{SegmentId, Slot};
+use crate::ids::{PartId, Slot};
 use crate::look_up::Ring;
 use crate::parts::{GiantSizes, Parts, Settled};
 use crate::shard::Shard;
@@ -26,7 +26,7 @@ pub struct Solved {
     parts: Option<Parts>,
     giants: GiantSizes,
     /// The parts of accounts that have moved here and then lost their links, so that they have no slot.
-    slotless: Option<BTreeMap<u64, SegmentId>>,
+    slotless: Option<BTreeMap<u64, PartId>>,
     /// By the ring's name.
     lists: BTreeMap<u64, List>,
 }
@@ -91,8 +91,8 @@ impl Solved {
         self.follow(journal, shard);
         let mut settled = self.parts().settled().to_vec();
         for part in &mut settled {
-            if part.accounts == 1 && self.parts().is_rest_of_giant(part.segment) {
-                part.least = self.members(part.segment, shard)[0];
+            if part.accounts == 1 && self.parts().is_rest_of_giant(part.id) {
+                part.least = self.members(part.id, shard)[0];
             }
         }
         settled
@@ -107,7 +107,7 @@ impl Solved {
         self.parts.as_ref().expect("the parts are taken first")
     }
 
-    fn slots(&self, id: SegmentId, shard: &Shard) -> Vec<Slot> {
+    fn slots(&self, id: PartId, shard: &Shard) -> Vec<Slot> {
         let mut slots = Vec::new();
         self.parts().members(shard, id, &mut slots);
         slots
@@ -121,7 +121,7 @@ impl Solved {
                 && it.old.is_none_or(|old| old.id != it.ring.id)
         };
         let joined = self.parts().settled().iter().filter(has_joined);
-        let joined = Vec::from_iter(joined.flat_map(|it| self.slots(it.segment, shard)));
+        let joined = Vec::from_iter(joined.flat_map(|it| self.slots(it.id, shard)));
         let candidates = joined.into_iter().chain(journal.changed_slots());
         for (id, slot) in candidates.map(|it| with_id(it, shard)).filter(|it| it.0 <= bound) {
             if let Some(list) = ring_at_home(slot, shard).and_then(|it| self.lists.get_mut(&it)) {
@@ -136,19 +136,19 @@ impl Solved {
         }
     }
 
-    pub fn part_of(&mut self, account: u64, shard: &Shard) -> Result<SegmentId, Ring> {
+    pub fn part_of(&mut self, account: u64, shard: &Shard) -> Result<PartId, Ring> {
         let parts = self.parts.as_ref().expect("the parts are taken first");
         if let Some(slot) = shard.slot_of(account) {
             return parts.of_slot(shard, slot).ok_or_else(|| shard.ring_of(slot));
         }
         let slotless = self.slotless.get_or_insert_with(|| {
             let lone = parts.settled().iter().filter(|it| it.ring.size == 1);
-            lone.map(|it| (it.least, it.segment)).collect()
+            lone.map(|it| (it.least, it.id)).collect()
         });
         slotless.get(&account).copied().ok_or(Ring { id: account, size: 1 })
     }
 
-    pub fn members(&self, id: SegmentId, shard: &Shard) -> Vec<u64> {
+    pub fn members(&self, id: PartId, shard: &Shard) -> Vec<u64> {
         self.slots(id, shard).into_iter().map(|it| with_id(it, shard).0).collect()
     }
 
@@ -180,22 +180,22 @@ impl Solved {
 
     /// They are in no order, and may be more than are wanted.
     fn smallest_of(&mut self, part: &Settled, wanted: Wanted, shard: &Shard) -> Vec<u64> {
-        let Settled { segment, old, ring, accounts, .. } = *part;
+        let Settled { id, old, ring, accounts, .. } = *part;
         // To find even a few stayers of a giant takes a pass over all open trees.
-        let is_large = accounts >= LISTED_FROM as u64 || self.parts().is_rest_of_giant(segment);
-        if is_large && let Some(found) = self.read(ring, Some(segment), wanted, shard) {
+        let is_large = accounts >= LISTED_FROM as u64 || self.parts().is_rest_of_giant(id);
+        if is_large && let Some(found) = self.read(ring, Some(id), wanted, shard) {
             return found;
         }
         // A ring that has kept its name and changed its size has no rest, so its parts are all of it.
         if is_large && old.is_some_and(|old| old.id == ring.id && old != ring) {
             let parts = self.parts().settled().iter().filter(|it| it.ring == ring);
-            let slots = Vec::from_iter(parts.flat_map(|it| self.slots(it.segment, shard)));
+            let slots = Vec::from_iter(parts.flat_map(|it| self.slots(it.id, shard)));
             self.lists.insert(ring.id, List::of(&slots, wanted.0, self.epoch, shard));
-            if let Some(found) = self.read(ring, Some(segment), wanted, shard) {
+            if let Some(found) = self.read(ring, Some(id), wanted, shard) {
                 return found;
             }
         }
-        let mut members = self.members(segment, shard);
+        let mut members = self.members(id, shard);
         members.retain(|&it| it <= wanted.1);
         members
     }
@@ -204,7 +204,7 @@ impl Solved {
     fn read(
         &mut self,
         ring: Ring,
-        part: Option<SegmentId>,
+        part: Option<PartId>,
         wanted: Wanted,
         shard: &Shard,
     ) -> Option<Vec<u64>> {

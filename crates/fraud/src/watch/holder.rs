@@ -6,9 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use hashbrown::HashMap;
-use tidewater::SecretHasher;
-use tidewater_rings::{Present, Ring, SegmentId, Settled, Trail};
+use tidewater_rings::{Present, Ring, Settled, Trail};
 
 use super::message::{Fate, Flag, List, Message, Rest, ToHolder, ToKeeper};
 use crate::alerts::{LISTED, Remains, Share};
@@ -17,13 +15,15 @@ use crate::reserve::MOST_WATCHED;
 /// A smaller ring gains little by a bound on its smallest members.
 const GIANT: u64 = 4 * LISTED as u64;
 
+#[derive(Default)]
 pub struct Holder {
     /// In the order of their rings.
-    segments: Vec<Settled>,
-    places: HashMap<SegmentId, u32, SecretHasher>,
-    /// The id of each segment's old ring and the segment's place, in ascending order.
+    parts: Vec<Settled>,
+    /// Each one's place there, by its id.
+    places: Vec<u32>,
+    /// The id of each part's old ring and the part's place, in ascending order.
     by_old_ring: Vec<(u64, u32)>,
-    /// At the place of each ring's first segment. Every account of a giant ring can become a watched ring.
+    /// At the place of each ring's first part. Every account of a giant ring can become a watched ring.
     watched: Vec<Watched>,
     flags: BTreeMap<u64, Flags>,
     flagged_old_rings: BTreeSet<u64>,
@@ -49,35 +49,17 @@ enum Watched {
 struct Flags {
     /// Each with the size of its account's ring in the last epoch.
     flags: Vec<(Flag, u64)>,
-    /// The flagged accounts that were alone, and in no segment.
+    /// The flagged accounts that were alone, and in no part.
     were_alone: Vec<u64>,
 }
 
 impl Holder {
-    pub fn new(hasher: SecretHasher) -> Self {
-        let (segments, by_old_ring, watched, flags, flagged_old_rings, of_rests) =
-            Default::default();
-        let places = HashMap::with_hasher(hasher);
-        Self {
-            segments,
-            places,
-            by_old_ring,
-            watched,
-            flags,
-            flagged_old_rings,
-            of_rests,
-            due: Vec::new(),
-            unsent: Vec::new(),
-            watched_accounts: 0,
-            tells_news: false,
-        }
-    }
-
     /// Tells the keepers of the old rings and the new what this worker has of them.
-    pub fn start(&mut self, mut segments: Vec<Settled>, graph: &Present, out: &mut Vec<Message>) {
-        segments.sort_by_cached_key(|it| it.ring.id);
-        self.places.reserve(segments.len());
-        for parts in segments.chunk_by_mut(|a, b| a.ring == b.ring) {
+    pub fn start(&mut self, mut all: Vec<Settled>, graph: &Present, out: &mut Vec<Message>) {
+        all.sort_by_cached_key(|it| it.ring.id);
+        self.places = vec![0; all.len()];
+        let mut places = 0..;
+        for parts in all.chunk_by_mut(|a, b| a.ring == b.ring) {
             let ring = parts[0].ring;
             if ring.size == 1 {
                 parts[0].old.get_or_insert(ring);
@@ -90,16 +72,16 @@ impl Holder {
                 ));
             }
             for part in parts {
-                let place = self.places.len() as u32;
-                self.places.insert(part.segment, place);
+                let place = places.next().expect("they have no end");
+                self.places[part.id.index()] = place;
                 // Of a whole ring that has not changed, its own flags tell all.
                 let old = part.old.filter(|_| is_shared || is_changed);
                 self.by_old_ring.extend(old.map(|old| (old.id, place)));
             }
         }
         self.by_old_ring.sort_unstable();
-        self.watched = vec![Watched::No; segments.len()];
-        self.segments = segments;
+        self.watched = vec![Watched::No; all.len()];
+        self.parts = all;
         for parts in self.by_old_ring.chunk_by(|a, b| a.0 == b.0) {
             // If all of the old ring is here, its own flags will tell whether its keeper cares.
             if !self.is_whole(parts) {
@@ -110,14 +92,14 @@ impl Holder {
 
     /// Whether some of `by_old_ring` are all of their ring.
     fn is_whole(&self, parts: &[(u64, u32)]) -> bool {
-        let mut parts = parts.iter().map(|it| &self.segments[it.1 as usize]).peekable();
+        let mut parts = parts.iter().map(|it| &self.parts[it.1 as usize]).peekable();
         let size = parts.peek().and_then(|it| it.old).map(|old| old.size);
         size == Some(parts.map(|it| it.accounts).sum())
     }
 
     /// Tells an old ring's keeper what has become of this worker's `parts` of it.
     fn tell_fate(&self, parts: &[(u64, u32)], graph: &Present, out: &mut Vec<Message>) {
-        let (id, parts) = (parts[0].0, parts.iter().map(|it| &self.segments[it.1 as usize]));
+        let (id, parts) = (parts[0].0, parts.iter().map(|it| &self.parts[it.1 as usize]));
         let fate =
             |it: &Settled| if it.old == Some(it.ring) { Fate::Same } else { Fate::In(it.ring.id) };
         let fate = parts.clone().map(fate).reduce(Fate::and).expect("there is a part");
@@ -128,7 +110,7 @@ impl Holder {
     /// Sends a few of the smallest accounts that have stayed in a giant ring. All holders' give its keeper a bound.
     fn send_sample(&self, id: u64, graph: &mut Present, out: &mut Vec<Message>) {
         let count = 4 * LISTED.div_ceil(graph.workers() as usize);
-        let parts = self.parts_of_old(id).iter().map(|it| &self.segments[it.1 as usize]);
+        let parts = self.parts_of_old(id).iter().map(|it| &self.parts[it.1 as usize]);
         let mut staying = parts.filter(|it| it.stays && it.ring.size >= GIANT).peekable();
         if count < LISTED && staying.peek().is_some() {
             let sample = graph.smallest(staying, count, u64::MAX);
@@ -138,10 +120,10 @@ impl Holder {
 
     pub fn flag(&mut self, flag: Flag, graph: &mut Present, out: &mut Vec<Message>) {
         let place = match graph.part_of(flag.account) {
-            Ok(part) => self.places[&part],
+            Ok(part) => self.places[part.index()],
             Err(ring) => return self.flag_in_rest(ring, flag, out),
         };
-        let Settled { old, ring, .. } = self.segments[place as usize];
+        let Settled { old, ring, .. } = self.parts[place as usize];
         if let Some(old) = old.filter(|_| flag.was)
             && self.flagged_old_rings.insert(old.id)
             && let parts = self.parts_of_old(old.id)
@@ -205,19 +187,19 @@ impl Holder {
             ToHolder::WasFlagged => {
                 self.flagged_old_rings.insert(id);
                 for place in self.places_of_old(id) {
-                    self.watch(self.segments[place].ring.id, false, out);
+                    self.watch(self.parts[place].ring.id, false, out);
                 }
                 self.send_sample(id, graph, out);
             }
             ToHolder::SendShare => out.push(self.share(id, graph)),
             ToHolder::SendRemains(bound) => {
                 let mut remains = Remains::default();
-                let segments = &self.segments;
-                let same_ring = |&a: &usize, &b: &usize| segments[a].ring == segments[b].ring;
+                let all = &self.parts;
+                let same_ring = |&a: &usize, &b: &usize| all[a].ring == all[b].ring;
                 for places in self.places_of_old(id).chunk_by(same_ring) {
-                    let Settled { ring, stays, .. } = segments[places[0]];
+                    let Settled { ring, stays, .. } = all[places[0]];
                     let most = if stays { bound } else { u64::MAX };
-                    let parts = places.iter().map(|&place| &segments[place]);
+                    let parts = places.iter().map(|&place| &all[place]);
                     remains.add(ring.id, &graph.smallest(parts, LISTED, most));
                 }
                 out.push(Message::ToKeeper(id, ToKeeper::Remains(remains.trimmed())));
@@ -244,12 +226,12 @@ impl Holder {
 
     fn watch(&mut self, id: u64, has_changed_flag: bool, out: &mut Vec<Message>) {
         let now = if has_changed_flag { Watched::WithChangedFlag } else { Watched::Yes };
-        let first = self.segments.partition_point(|it| it.ring.id < id);
+        let first = self.parts.partition_point(|it| it.ring.id < id);
         if now <= self.watched[first] {
             return;
         }
         let is_new = std::mem::replace(&mut self.watched[first], now) == Watched::No;
-        let parts = &self.segments[self.places_of(id)];
+        let parts = &self.parts[self.places_of(id)];
         let is_due = if is_changed(parts) { is_new } else { has_changed_flag };
         if is_shared(parts) {
             // These parts are not all of the ring, so its keeper decides on an alert.
@@ -262,7 +244,7 @@ impl Holder {
 
     fn share(&mut self, id: u64, graph: &mut Present) -> Message {
         let Flags { flags, mut were_alone } = self.flags.remove(&id).unwrap_or_default();
-        let parts = &self.segments[self.places_of(id)];
+        let parts = &self.parts[self.places_of(id)];
         let (mut share, mut others) =
             (share_of_flags(parts[0].ring, &flags, self.tells_news), Vec::new());
         for part in parts {
@@ -280,8 +262,8 @@ impl Holder {
     }
 
     fn places_of(&self, id: u64) -> Range<usize> {
-        let start = self.segments.partition_point(|it| it.ring.id < id);
-        start..start + self.segments[start..].iter().take_while(|it| it.ring.id == id).count()
+        let start = self.parts.partition_point(|it| it.ring.id < id);
+        start..start + self.parts[start..].iter().take_while(|it| it.ring.id == id).count()
     }
 
     /// They are in the order of their new rings.

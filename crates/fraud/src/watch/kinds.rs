@@ -22,6 +22,6 @@ impl Columns for KindCounts {
 pub fn count(part: &Settled, graph: &mut Present, counts: &mut [i64]) {
     match part.accounts {
         1 => counts[kind_of(part.least)] += 1,
-        _ => graph.members(part.segment).iter().for_each(|&it| counts[kind_of(it)] += 1),
+        _ => graph.members(part.id).iter().for_each(|&it| counts[kind_of(it)] += 1),
     }
 }

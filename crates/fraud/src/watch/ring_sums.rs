@@ -1,6 +1,6 @@
 //! Keeps sums over each ring's accounts, on the ring's keeper, at a cost that follows the accounts that move.
 //!
-//! Only the segments that change ring are read. Their values are taken from the old ring's sums and added to the
+//! Only the parts that change ring are read. Their values are taken from the old ring's sums and added to the
 //! new one's. If the ring that continues an old one has another name, what is left of the sums passes to it.
 //! A ring has several sums, its *columns*. A single account has none, since its own values say it all.
 //!
@@ -48,14 +48,14 @@ impl<V: Columns> RingSums<V> {
         Self { table, columns, terms: Vec::new() }
     }
 
-    /// The terms of this worker's `segments`, each with its ring. `read` adds a segment's values to some columns.
+    /// The terms of this worker's `parts`, each with its ring. `read` adds a part's values to some columns.
     pub fn start(
         &self,
-        segments: &[Settled],
+        parts: &[Settled],
         mut read: impl FnMut(&Settled, &mut [i64]),
     ) -> Vec<(u64, Term)> {
         let (mut terms, mut sums) = (Vec::new(), vec![0; self.columns]);
-        for part @ Settled { ring, .. } in segments {
+        for part @ Settled { ring, .. } in parts {
             let old = part.old.filter(|old| old.size > 1).map(|old| old.id);
             if let Some(old) = old.filter(|_| part.stays) {
                 terms.extend((old != ring.id).then_some((old, Term::Became(ring.id))));
@@ -67,7 +67,7 @@ impl<V: Columns> RingSums<V> {
                 }
             }
         }
-        // A giant ring's keeper must not hear of each of its segments.
+        // A giant ring's keeper must not hear of each of its parts.
         terms.sort_unstable();
         terms.dedup_by(|next, kept| next.0 == kept.0 && kept.1.absorb(next.1));
         terms

@@ -1,6 +1,6 @@
 //! The order of the rounds, and who handles each message.
 
-use tidewater::{Epoch, Retention, Scope, SecretHasher, SegmentSet};
+use tidewater::{Epoch, Retention, Scope, SegmentSet};
 use tidewater_rings::{Present, Reading, Stage};
 
 use super::holder::{Holder, of_lone_account};
@@ -20,7 +20,6 @@ use crate::reserve::SharedExposure;
 use crate::tables::{FLAGGED, FLAGGED_RINGS, KINDS, KindCounts};
 
 pub struct Watch {
-    hasher: SecretHasher,
     flagged: Dated<u64, ()>,
     flagged_rings: Dated<u64, (u64, u64)>,
     store: Store,
@@ -51,7 +50,6 @@ impl Watch {
         let flagged_rings = FLAGGED_RINGS.open(scope, retention);
         flagged_rings::register(scope, flagged_rings.clone());
         Self {
-            hasher: scope.hasher(),
             unused: names.map(|(it, ignored, dormant)| {
                 Unused::new(scope, it, [flagged.clone(), ignored], dormant)
             }),
@@ -62,7 +60,7 @@ impl Watch {
             exposure,
             kinds: (kinds > 0)
                 .then(|| RingSums::new(KINDS.open_packed(scope, retention, packing()), kinds)),
-            holder: Holder::new(scope.hasher()),
+            holder: Holder::default(),
             keeper: Keeper::default(),
             round: 0,
             changed: Vec::new(),
@@ -90,7 +88,7 @@ impl Stage for Watch {
 
     fn begin_epoch(&mut self, epoch: Epoch) -> bool {
         self.exposure.lock().watched = self.holder.watched_accounts;
-        (self.holder, self.keeper) = (Holder::new(self.hasher), Keeper::default());
+        (self.holder, self.keeper) = Default::default();
         self.flagged.expire();
         self.flagged_rings.expire();
         let released =
@@ -111,14 +109,11 @@ impl Stage for Watch {
         for &(account, _) in self.changed.iter().filter(|it| !it.1) {
             self.tell_holder(Flag { account, was: true, is: false }, graph, out);
         }
-        let segments = graph.take_settled();
+        let parts = graph.take_settled();
         if let Some(sums) = &self.kinds {
-            send_kinds(
-                sums.start(&segments, |part, counts| kinds::count(part, graph, counts)),
-                out,
-            );
+            send_kinds(sums.start(&parts, |part, counts| kinds::count(part, graph, counts)), out);
         }
-        self.holder.start(segments, graph, out);
+        self.holder.start(parts, graph, out);
         self.unused.iter_mut().for_each(|it| it.start(graph));
         (self.round, self.untold) = (0, 0..SegmentSet::COUNT);
     }

@@ -27,8 +27,8 @@ impl Stage for Recorder {
     fn start(&mut self, _: Vec<()>, graph: &mut Present, _: &mut Vec<WorkerId>) {
         let mut parts = Vec::new();
         for part in graph.take_settled() {
-            let members = graph.members(part.segment);
-            assert!(members.iter().all(|&it| graph.part_of(it) == Ok(part.segment)));
+            let members = graph.members(part.id);
+            assert!(members.iter().all(|&it| graph.part_of(it) == Ok(part.id)));
             parts.push((part, members));
         }
         self.0.as_ref().unwrap().lock().unwrap().insert((graph.epoch(), graph.worker()), parts);
