@@ -513,3 +513,21 @@ fn peak(settled: u64, growth: u64) -> u64 {
     let load = growth.saturating_sub(SMALL_LOAD_BYTES.max(settled * MOST_REWORK as u64));
     settled + (growth - load) / 100 * CLOSE_PERCENT + load / 100 * LOAD_CLOSE_PERCENT + buffers
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dear_first_megabyte_does_not_price_a_whole_load_unless_the_process_has_restarted() {
+        for (is_guess, most_is_kept) in [(false, false), (true, true)] {
+            let mut basis = Basis { expansion: MAX_EXPANSION, is_guess, ..Basis::default() };
+            for (computed, size) in [(1 << 20, 50 << 20), (100 << 20, 500 << 20)] {
+                basis.size = size;
+                basis.learn([computed; 2], 0, Activity::Computing);
+            }
+            assert!(basis.expansion > USUAL_EXPANSION * KEPT * KEPT);
+            assert_eq!(basis.expansion > 50.0, most_is_kept, "{}", basis.expansion);
+        }
+    }
+}

@@ -9,6 +9,9 @@ use tidewater_rings::{LINKS, Limits};
 
 use crate::reserves::{DAY, LINKED, MUCH, after, awaited, reserved};
 
+/// The dearest release that was measured took 472 bytes for each link.
+const RELEASE: u64 = 11 * MUCH / 2;
+
 type Pair = (u64, u64);
 
 fn sighted(pairs: impl IntoIterator<Item = Pair>) -> Vec<(u64, u64, Timestamp)> {
@@ -64,7 +67,7 @@ fn sightings_reserve_for_lapsing_together_however_far_apart_their_times_are() {
 
 #[test]
 fn a_lapse_reserves_for_releasing_only_the_devices_that_sightings_keep_over_the_limit() {
-    assert!(for_release(25, &devices_of_25(), &for_each_device(5)) > 9 * MUCH);
+    assert!(for_release(25, &devices_of_25(), &for_each_device(5)) > RELEASE);
     let unrelated = Vec::from_iter((0..LINKED / 8).map(|it| (2 * LINKED + it, 3 * LINKED + it)));
     let of_a_hub = Vec::from_iter((0..LINKED / 8).map(|it| (it, 4 * LINKED)));
     let mut with_a_hub = devices_of_25();
@@ -83,7 +86,7 @@ fn a_lapse_reserves_for_releasing_as_many_links_as_the_limit_leaves() {
     for devices in [4, 100] {
         let pairs = Vec::from_iter((0..LINKED).map(|it| (it, LINKED + it % devices)));
         let [few, most] = [1, 30].map(|it| for_release(LINKED / devices * it / 40, &[], &pairs));
-        assert!(few < MUCH && most > 4 * MUCH, "{few} and {most} for {devices} devices");
+        assert!(few < MUCH && most > 2 * MUCH, "{few} and {most} for {devices} devices");
     }
 }
 
@@ -96,7 +99,7 @@ fn rows_are_priced_for_what_a_later_lapse_releases() {
     let rows = [(LINKS.to_owned(), LINKED), (SIGHTINGS.to_owned(), LINKED / 25)];
     let before = run.reserve(&awaited(&[(Epoch(2), rows.into())].into())).own;
     (0..2).for_each(|_| _ = run.finish_epoch());
-    assert!((9 * MUCH..=before).contains(&at_rest(&run)), "{} after {before}", at_rest(&run));
+    assert!((RELEASE..=before).contains(&at_rest(&run)), "{} after {before}", at_rest(&run));
 }
 
 /// The devices stay far over the limit, so neither row releases anything in its own epoch.

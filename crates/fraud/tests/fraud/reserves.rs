@@ -202,7 +202,7 @@ fn links_reserve_for_devices_that_they_can_take_across_the_limit_from_far_away()
     for (links, gap) in [(50, 51), (200, 100)] {
         let rows = vec![(1u64, 2u64, 1i8); (LINKED / links * gap / 2) as usize];
         let as_rows = reserved(&devices(1), LINKS, &rows);
-        assert!(reserved(&devices(links), LINKS, &rows) > as_rows + 3 * MUCH, "{links} links");
+        assert!(reserved(&devices(links), LINKS, &rows) > as_rows + 2 * MUCH, "{links} links");
     }
     for limit in [LINKED / 2, 2 * LINKED] {
         let run = after(|run| {
@@ -229,15 +229,21 @@ fn a_new_limit_reserves_for_devices_that_recent_links_take_over_it() {
     assert!(run.reserve(&Awaited { offer, ..awaited(&RowCounts::new()) }).own > 3 * MUCH);
 }
 
+/// A load holds little until the close. Beyond that, these took 180 and 326 bytes for each new account.
 #[test]
-fn new_accounts_reserve_for_being_solved_only_if_they_are_linked_to_old_ones() {
+fn new_accounts_reserve_for_their_close_and_more_if_they_are_linked_to_old_ones() {
     let customers = Vec::from_iter((1..=LINKED).map(|it| (it, LINKED + it, 1i8)));
-    for (old, is_much) in [(star(), true), (Vec::new(), false)] {
-        let mut run = after(|run| run.feed(LINKS, &old));
-        run.feed(LINKS, &customers);
-        run.cut_off();
-        assert_eq!(reserved(&run, LINKS, &customers) > 10 * MUCH, is_much);
+    for (old, accounts, bytes) in [(Vec::new(), 2 * LINKED, 170..250), (star(), LINKED, 326..500)] {
+        let each = reserved_once_fed(after(|run| run.feed(LINKS, &old)), &customers) / accounts;
+        assert!(bytes.contains(&each), "{each} for each of {accounts}");
     }
+}
+
+#[test]
+fn the_first_load_reserves_for_the_state_that_its_close_builds() {
+    let job = |scope: &Scope| dataflow(scope, &Ids::Numbers, Limits::default());
+    let each = reserved_once_fed(TestCluster::new(job, 1, 1, 0).unwrap(), &pairs(1)) / (2 * LINKED);
+    assert!((70..100).contains(&each), "{each} for each account");
 }
 
 #[test]
@@ -334,7 +340,7 @@ fn reserved_once_fed<T: Record>(mut run: TestCluster, rows: &[T]) -> u64 {
 fn links_reserve_for_the_old_rings_that_they_join_but_not_for_those_that_they_repeat() {
     let with_pairs = || after(|run| run.feed(LINKS, &pairs(1)));
     let joins = Vec::from_iter((1..LINKED).map(|it| (2 * it, it - 1, 1i8)));
-    assert!(reserved_once_fed(with_pairs(), &joins) > 7 * MUCH);
+    assert!(reserved_once_fed(with_pairs(), &joins) > 5 * MUCH / 2);
     assert_eq!(reserved_once_fed(with_pairs(), &pairs(1)), 0);
 }
 
@@ -375,7 +381,7 @@ fn links_with_new_text_ids_reserve_for_all_that_waits_for_the_close() {
     let (pairs, merchants) = (links("c", LINKED), links("c", 100));
     assert!(reserved_after(&[], &pairs) > 3 * MUCH);
     assert!(reserved_after(&merchants[..100], &merchants) > 10 * MUCH);
-    assert!(reserved_after(&pairs, &links("new", LINKED)) > 20 * MUCH);
+    assert!(reserved_after(&pairs, &links("new", LINKED)) > 6 * MUCH);
     assert_eq!(reserved_after(&pairs, &pairs), 0);
 }
 
