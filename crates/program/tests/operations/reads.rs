@@ -200,7 +200,7 @@ fn the_commands_print_lists_and_a_bad_question_is_told_what_is_wrong() {
 
 #[test]
 fn history_ends_where_its_bytes_do_unless_a_paged_read_holds_it() {
-    let cluster = Cluster::start("--keep-bytes 1MB");
+    let cluster = Cluster::start("--keep-bytes 150KB");
     let announce = |epoch| _ = cluster.announce(epoch, &random_changes(epoch % 2, 1000));
     cluster.announce(0, &chain(0..2));
     (1..60).for_each(announce);
