@@ -1,7 +1,8 @@
 # The stages and their memory, on ghosts
 
 **The rings job.** The stages read only the accounts whose ring has changed, and look for the rest of a ring when an
-alert needs it. A load now reserves for its close, and a high cost for each byte holds only for the input that showed it.
+alert needs it. A load now reserves for its close, and a high cost for each byte holds only for the input that showed
+it.
 
 [Ghosts](shipping-ghosts.md) replaced segments under [the stages](stages-around-the-rings.md). Every alert, count and
 digest had to stay the same, whatever the layout, with no more rounds.
@@ -43,10 +44,10 @@ muted account's home passes the news to its ghosts. An id is unused when its hom
 home knows by itself.
 
 The survey can no longer see an account's degree, since its links are on several workers. A hash decides which end keeps
-a link, so about as many lie elsewhere as lead from the home to ghosts. A hub's degree is taken to be its ends here times
-the shards. That is no fair sample, because a crowded shard gets no new accounts, so it is allowed an error of a third.
-A worker that has 2,048 of a hub's links, and cannot tell it from one near its limit, asks the owner as the epoch opens.
-Under a limit of 100 nobody ever asks.
+a link, so about as many lie elsewhere as lead from the home to ghosts. A hub's degree is taken to be its ends here
+times the shards. That is no fair sample, because a crowded shard gets no new accounts, so it is allowed an error of a
+third. A worker that has 2,048 of a hub's links, and cannot tell it from one near its limit, asks the owner as the epoch
+opens. Under a limit of 100 nobody ever asks.
 
 ## What an epoch takes
 
@@ -95,14 +96,46 @@ runs of 2M links, and mostly measured fixed buffers. It would have refused the t
 
 ## A forecast of four times the need
 
-[A real load](cheaper-replicas-on-machines.md) was refused by a forecast of 18.5 GiB for a node that used 4.3. We have no
-samples of that forecast, but a load of `ordinary` at scale 0.03 showed the like on one node: 9.7 GB, for a peak of 1.5.
-That is over 40 bytes for each byte of input before the close. The first measurements of an epoch are of a few rows and
-many buffers, so they find the highest expansion. It then fell by only 3% at each measurement, and was applied to all the
-input that had come meanwhile.
+[A real load](cheaper-replicas-on-machines.md) was refused by a forecast of 18.5 GiB for a node that used 4.3. We have
+no samples of that forecast, but a load of `ordinary` at scale 0.03 showed the like on one node: 9.7 GB, for a peak of
+1.5. That is over 40 bytes for each byte of input before the close. The first measurements of an epoch are of a few rows
+and many buffers, so they find the highest expansion. It then fell by only 3% at each measurement, and was applied to
+all the input that had come meanwhile.
 
 The slow fall is there because rows that an operator has taken in may not have reached their size. It now holds only for
-the bytes that it was measured on, and later bytes count as the usual 16. The guess of a process that has restarted still
-holds for all its input. The same load then had a forecast of 3.9 GB, which is the usual price of input that the workers
-have yet to read. Such a batch waits in the node.
+the bytes that it was measured on, and later bytes count as the usual 16. The guess of a process that has restarted
+still holds for all its input. The same load then had a forecast of 3.9 GB, which is the usual price of input that the
+workers have yet to read. Such a batch waits in the node.
 
+The seeded mixes of all inputs then took a node of 1 GiB to 615 MiB at most, over four seeds.
+
+## The cost of a team's row
+
+These are single runs of `bench --shape team --scale 0.003 --rate 100 --workers 4` on one node, in the `quick` profile,
+on a busy machine. They count the node's CPU from epoch 4 to 23, for each row sent. So they include the lapses, the
+alerts and the look-ups.
+
+| | Segments | Ghosts |
+|---|--:|--:|
+| CPU for a row, µs | 25.4 | 16.9 |
+| Latency at p50, ms | 352 | 164 |
+
+**The aim of 6 µs is missed,** and no one cost is left to remove. No function of the project has 2% of the profile.
+
+| Share of the node's CPU | % |
+|---|--:|
+| The stages after the close, of which making the parts is a third | 16 |
+| The rest of the rings: links, repairs, the top and the journal | 17 |
+| Sightings and lapses, ahead of the close | 7 |
+| The survey | 2 |
+| Naming ids, and the exchange | 6 |
+| Saving, of which compressing is over half | 13 |
+| HTTP and parsing | 11 |
+| The control thread | 9 |
+| Answering look-ups and alerts | 7 |
+| Disks, and the rest | 12 |
+
+The workers alone take 8 µs. We then made three small changes. The survey counts cut links without reading their sums,
+every flagged giant gets a list, and a part's place is found without a table. Each had 1 to 2% to gain, which is within
+the noise of these runs. Next would be to compare the journal once for both the parts and the feed, and to tell a holder
+of a flag only when its ring has changed.
