@@ -16,7 +16,7 @@ EPOCHS = 120
 ASKED = EPOCHS if "--control" in sys.argv else 5
 
 for _ in range(3):
-    with Cluster(1, "--workers", 8, "--keep-bytes", "8MiB") as cluster:
+    with Cluster(1, "--workers", 8, "--keep-bytes", "1MiB") as cluster:
         cluster.put(csv(((account, "true") for account in range(10_000, 10_200)), "account,value"), "flags")
         cluster.put(csv((1, account, 1) for account in range(2, 1000)))
         for epoch in range(EPOCHS + 1):
