@@ -93,8 +93,10 @@ is, and the top's worker has about an eighth of an increment.
 
 - **Haste from a tenth of the limit.** On 128 machines the checkpoint was 12 / 30 epochs old, against 13 / 34, but the
   median epoch took 268 ms and the worst 572.
-- **Haste for any save that has lasted 6 s, if another replica serves.** With ghosts on 32 machines, the age did not
-  change.
+- **Haste for an increment that has lasted long, if another replica serves.** It is
+  [a patch](../experiments/haste-for-a-long-increment.patch). On 128 machines with ghosts, the last worker of an
+  increment ended one epoch sooner of 15, and the next no sooner. That member sent about 20 MB a second either way. Its
+  chunks each stand for 40 MB there, so the simulator may overstate this tail.
 - **Waiting for a lagging owner until half of the limit was used.** A story with a slow restore and a small state
   failed, since the other replica could have saved in full long before.
 
