@@ -118,3 +118,8 @@ workers. All 38 digests were right. The first two epochs took 272 and 297 ms, an
 - **Keeping those threads on one core showed no clear gain.** The settings changed every 5 s in that second run, and
   each had about 14 epochs. The median was 301 ms without it and 288 with it. It was 310 with the workers also kept off
   that core. The last batch was acknowledged after 51, 41 and 46 ms.
+
+## A cheaper top
+
+The top now repairs in small batches and sends its verdicts early. Does the whole program keep up at scale 1 on one
+replica of 24 machines, which is the least that has spares? Is it quicker with 40 workers than with 80?
