@@ -123,3 +123,8 @@ workers. All 38 digests were right. The first two epochs took 272 and 297 ms, an
 
 The top now repairs in small batches and sends its verdicts early. Does the whole program keep up at scale 1 on one
 replica of 24 machines, which is the least that has spares? Is it quicker with 40 workers than with 80?
+
+## Layouts
+
+Which layout of 128 machines is quickest for ghosts: seven replicas of 12 members, five of 16, or four of 24? Replicas now
+take the quietest machines, and only the whole cluster shows how quiet those are, and what so many copies cost.
