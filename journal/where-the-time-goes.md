@@ -135,3 +135,9 @@ At scale 1 the top fell behind in all seven replicas. So we ask again at scale 0
 
 Does any setting of the job's limits make the top much cheaper after 30 epochs? Each setting needs 8 cores and 15 GiB
 for minutes, so they run side by side on machines of their own.
+
+## Ghosts on 128 machines
+
+With a middle level below the top and the new default layout, is p99 within 300 ms over 300 epochs of three fresh seeds?
+What do bursts, five times the rate, the loss of 63 machines and 48 machines in three zones give? The target is set at
+that size.

@@ -19,13 +19,23 @@ const ENOUGH_WORKERS: u32 = 512;
 /// Of small machines, only the quickest third should be members.
 const WORKERS_ON_SMALL_MACHINES: u32 = 36 * WORKERS_PER_SMALL_MEMBER;
 
+/// Of 4 cores and 16 GiB, so many members hold 400M accounts. More were slower: see `journal/where-the-time-goes.md`.
+const ENOUGH_MEMBERS: u32 = 18;
+/// The nodes among which a replica finds so many quiet ones.
+const ENOUGH_IN_HOME: u32 = 25;
+
 /// The replicas that suit so many machines in so many zones: see `journal/replicas.md`.
 pub fn usual_replicas(hosts: u32, zones: u32) -> u32 {
-    zones.max(if Topology::of(hosts).fails_often() { 2 } else { 1 })
+    let topology = Topology::of(hosts);
+    let racing = if zones > 1 || topology.is_sparse() { 0 } else { hosts / ENOUGH_IN_HOME };
+    zones.max(racing).max(if topology.fails_often() { 2 } else { 1 })
 }
 
 /// The workers that suit so many machines, of which nothing else is known.
 pub fn usual_workers(hosts: u32, replicas: u32) -> u32 {
+    if Topology::of(hosts).limits_size_of(replicas) && !Topology::of(hosts).is_sparse() {
+        return ASSUMED_CORES * hosts.div_ceil(replicas).min(ENOUGH_MEMBERS);
+    }
     let are_small = replicas > 1 && Topology::of(hosts).has_small_machines();
     let enough = if are_small { WORKERS_ON_SMALL_MACHINES } else { ENOUGH_WORKERS };
     // When replicas have lost too many nodes, a single one runs on all the rest.
@@ -87,6 +97,19 @@ mod tests {
     fn by_default_hundreds_of_machines_leave_most_of_their_number_spare() {
         let most = |hosts| members(hosts, hosts, 2, usual_workers(hosts, 2))[1];
         assert_eq!([16, 128, 199, 250, 1000].map(most), [8, 64, 64, 36, 125]);
+    }
+
+    #[test]
+    fn by_default_about_a_hundred_machines_race_small_replicas() {
+        let layout = |(hosts, zones)| {
+            let replicas = usual_replicas(hosts, zones);
+            (replicas, members(hosts, hosts, replicas, usual_workers(hosts, replicas))[1])
+        };
+        let clusters = [(3, 3), (48, 0), (48, 3), (75, 0), (128, 0), (128, 3), (250, 0)];
+        assert_eq!(
+            clusters.map(layout),
+            [(3, 1), (2, 24), (3, 16), (3, 18), (5, 18), (3, 18), (2, 36)]
+        );
     }
 
     #[test]
