@@ -21,6 +21,7 @@ import contextlib
 import functools
 import itertools
 import json
+import math
 import os
 import random
 import re
@@ -166,7 +167,7 @@ def serve(options, deadline):
     """Runs the node until it has announced the last epoch."""
     if options.index != 0:
         shutil.rmtree(options.data, ignore_errors=True)
-    figures = {}
+    figures, loaded_at = {}, math.inf
     with contextlib.ExitStack() as stack:
         stack.callback(shutil.rmtree, options.data, ignore_errors=True)
         node = stack.enter_context(running_node(options))
@@ -178,12 +179,15 @@ def serve(options, deadline):
             while node.poll() is None and time.monotonic() < deadline:
                 if is_announced(options, epoch):
                     return True
+                announced = re.search(r"^tidewater_announced_epochs (\d+)", metrics(options), re.M)
+                if announced and time.monotonic() > loaded_at + int(announced[1]) + options.patience:
+                    break
                 time.sleep(0.2)
             return False
 
         if reaches(0):
             figures["loaded"] = usage(node) | counters(options)
-            deadline = min(deadline, time.monotonic() + options.epochs + options.patience)
+            loaded_at = time.monotonic()
         is_freezing = options.freeze_at is not None and reaches(options.freeze_at - 3)
         if is_freezing:
             leader = (get(options, "/v1/status") or {}).get("leader", 0)
@@ -236,12 +240,14 @@ def feed(options, deadline):
         with open(options.out / f"part-{part}.jsonl", "w") as record:
             share = f"{part}/{options.feeders * options.parts}"
             producers.append(subprocess.Popen([*words, "--part", share], stdout=record))
-    has_explained = not options.explain_at
+    has_explained, loaded_at = not options.explain_at, math.inf
     with sampling(options.out / f"feeder-{options.index}.samples.gz"):
         while time.monotonic() < deadline and any(producer.poll() is None for producer in producers):
             has_explained = has_explained or explain(options, options.out / f"part-{first}.jsonl")
-            if (options.out / f"part-{first}.jsonl").read_text().count("\n") > 1:
-                deadline = min(deadline, time.monotonic() + options.epochs + options.patience)
+            announced = (options.out / f"part-{first}.jsonl").read_text().count("\n") - 1
+            loaded_at = min(loaded_at, time.monotonic()) if announced > 0 else math.inf
+            if time.monotonic() > loaded_at + announced + options.patience:
+                break
             time.sleep(0.2)
     for producer in producers:
         producer.kill()
@@ -265,7 +271,7 @@ def main():
     parser.add_argument("--freeze-at", type=int, help="the epoch after which the largest minority is frozen for good")
     parser.add_argument("--explain-at", type=int, help="the epoch after which feeders report on the slowest so far")
     parser.add_argument("--timeout", type=float, default=540, help="seconds")
-    parser.add_argument("--patience", type=float, default=60, help="seconds beyond one an epoch, after the load")
+    parser.add_argument("--patience", type=float, default=60, help="end a run that is so many seconds behind")
     parser.add_argument("--forming-timeout", type=float, default=60, help="seconds that a node waits for its cluster")
     parser.add_argument("--data", required=True, type=Path, help="the node's folder, which is deleted")
     parser.add_argument("--out", required=True, type=Path)
