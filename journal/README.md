@@ -62,7 +62,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [checkpoints](checkpoints.md) | Save the whole state after every 1.5 s of work, in the quiet part of each second. |
 | [checkups](checkups.md) | A minority that fails one small test loses its workers, whatever the load. |
 | [cluster-modules](cluster-modules.md) | Sort the cluster crate by responsibility, and keep three kinds of relay. |
-| [early-elections](early-elections.md) | Followers that measure their leader's gaps replace it in 0.4 s, and nodes tell clients when they may have been cut off. That is a patch, and not yet in the product, since one fault seed fails with it. |
+| [early-elections](early-elections.md) | Followers that measure their leader's gaps replace it in 0.4 s, and nodes tell clients when they may have been cut off. That is a patch, and not yet in the product, since one story fails with it. |
 | [finding-damage](finding-damage.md) | Keep a copy of the log's latest write, watch the files' fingerprints, and doubt every fragment at the first sign of damage. |
 | [flow-control](flow-control.md) | Pace senders by what receivers have finished, probe behind the data, and give up only what has stalled. |
 | [forming](forming.md) | Form a cluster only on command. Lifting the limit on growth then uncovered two forks that it had hidden. |

@@ -1,7 +1,7 @@
 # A quick change of leader
 
 **Durability and recovery.** Followers that measure their leader's gaps replace it in 0.4 s, and nodes tell clients when
-they may have been cut off. That is a patch, and not yet in the product, since one fault seed fails with it.
+they may have been cut off. That is a patch, and not yet in the product, since one story fails with it.
 
 ## The problem
 
@@ -45,8 +45,11 @@ length. Cells are the elections in ten runs of a minute, and **are the same befo
 | 3 nodes | 0 | 0 | 4 | 25 |
 | 9 nodes | 0 | 0 | 6 | 15 |
 
-The first stalls raise the patience to the old timeout, so such machines get no quick elections either. We have not
-looked into what causes the elections under the longer stalls.
+The first stalls raise the patience to the old timeout, so such machines get no quick elections either.
+
+Those elections were resignations. A leader resigned once its round trips had stood out for 200 ms, and on such machines
+each node's do in turn. They must now stand out for a failure timeout. That took the elections at 50 and 100 ms from 56
+in 40 runs to none, and the failed requests from 1,465 to none.
 
 ## Clients of a node that is cut off
 
@@ -65,7 +68,7 @@ leader now tells them. The client's pauses between probes also grow by half, whe
 
 ## What the stories showed
 
-Six failed, and none had a wrong answer. The patch has these cures, and they pass with it.
+Six failed, and none had a wrong answer. These were the cures.
 
 - **Three in `guesses.rs`** keep four nodes of seven from hearing the leader for half a second. Those now elected
   another before the story had begun. They no longer hear each other either, until the leader is killed.
@@ -76,7 +79,7 @@ Six failed, and none had a wrong answer. The patch has these cures, and they pas
   allows two bytes of state for each of input. The story of a state that has outgrown the disks had relied on that
   lateness, and now puts its first batches in one epoch.
 - **Input waited for over 15 s in all** beside a member that never saves. After one seal, the next save was planned only
-  5 s later, though 11 epochs were waiting. A long backlog now brings one at once, which removed a wait of 3.8 s.
+  5 s later, though 11 epochs were waiting. Saves [within a backlog](catching-up.md) have since made a cure needless.
 
 ## On local nodes
 
@@ -105,15 +108,37 @@ finished the load, but did not confirm that.
 A first attempt ran four clusters at once, at no raised priority, while the machine's load was three times its cores.
 Ten of its 22 faults cost over 1 s, and the worst 5.1 s. The loss of a follower was then as slow as that of the leader.
 
+## The seed that held it back
+
+With early elections, `cargo xtask sim cluster --lossy --seed 10` missed promise 5. Four sound nodes of seven went
+through five terms and three generations, and we suspected [a lossy leader](bugs/lossy-node-won-an-election.md). That
+was wrong. The terms came from restarts for a job change, and one sound node led for the last 27 s. The members were
+[waiting for a save that could never be sealed](bugs/replay-after-a-job-change-stalls.md). Early elections had only
+dealt the seed afresh.
+
+| `--lossy`, seeds 0 to 1,499 | Failures | Leaders | Generations | Recovery: p50 / p99 / worst, s |
+|---|--:|--:|--:|--:|
+| Without early elections | 0 | 5,739 | 10,885 | 5.4 / 11.7 / 19.4 |
+| With them | 0 | 5,919 | 10,998 | 5.4 / 12.2 / 17.6 |
+
+Another seed, `--resume --edition 8 --seed 2508`, then missed the 30 s in which its input must be trimmed. A save had
+outgrown its guess, and a rest that began just before its deadline ran on for seconds after it. Such a rest now ends at
+the deadline.
+
+## The Python client
+
+It waited 2 s for a silent node, and 3 s for a silent stream. Lowering `quiet` would have abandoned every slow look-up.
+So it now waits for any reply on another thread, and probes the node after 150 ms. A probe may take three times as long
+as replies usually do. Large batches have a measure of their own, since a probe queues behind them. Against stand-ins
+for nodes, batches, questions and streams all leave within a second. A subscriber sends about five probes a second.
+
 ## What remains
 
-- **`cargo xtask sim cluster --lossy --seed 10` misses promise 5 with the patch.** Four sound nodes of seven, beside
-  three lossy ones, go through five terms and three generations in 30 s. We have not found whether early elections cause
-  that, or only deal the seed afresh. It resembles [an open bug](bugs/lossy-node-won-an-election.md).
-- `every_promise_holds_while_two_builds_run_side_by_side` breaks no promise, but no longer has a rollout back.
-- Only 30 of the cluster simulator's 84 tests were run, and none of its latency tests. The ledger's tests and all
-  stories ran before the last three changes, and the 167 stories nearest to those afterwards. The new test of the client
-  has not been run.
+- **`a_slow_replay_and_a_slow_save_do_not_add_up_to_30_s_without_a_new_epoch` fails with the patch.** New input is
+  announced after 51 s. It passes if only the patience is turned off, and passed with the patience before the wait for a
+  recovering saver was changed. We have not found the cause.
+- With its last two fixes, 56 of the simulator's tests and the slowest stories were not run, nor any test of latency.
 - The two changed setups of stories need an independent check.
-- The Python client waits 2 s for a silent node, and 3 s for a silent stream. It does not heed the header.
+- Early elections have not run on real machines. Above 48 nodes, a change of leader during a close can restart every
+  replica, and a leader that stalls for 300 ms now risks that.
 - Clusters of over 128 nodes are left out, since a pre-vote there takes hundreds of new connections.

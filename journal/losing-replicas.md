@@ -43,6 +43,19 @@ its home. On real machines, 7 replicas of 18 had beaten 3 of 42, but a home of 1
 Every replica gets one member that loses 35% of its time, and makes each epoch late. On 32 nodes with two replicas, and
 on 72 with three, all are moved within seven epochs, one after another, with one generation each.
 
+## In the simulator
+
+These are single runs of the job before ghosts, of
+`sim latency --machines 128 --replicas 3 --slowdown 2 --noisy --weight 2048 --scale 0.35 --epochs 100 --checkpoint-every
+120 --seed 1`. **They show no clear gain.** Announcements were on time with the old rules too, so that run lacks the
+real runs' fault.
+
+| Rules | Members of each | Median / worst, ms | Generations after the load |
+|---|--:|--:|--:|
+| Old | Up to 43 | 190 / 311 | 1 |
+| New | Up to 43 | 204 / 277 | 1 |
+| New | 21 | 242 / 381 | 1 |
+
 ## What is not known
 
 - A move of the chain's owner can make another replica begin a new chain with a full save, if the owner is still behind
