@@ -92,7 +92,43 @@ Fewer shards do not help: a link between strangers crosses 15 shards in 93 cases
 
 ## Awkward shapes
 
-These have yet to be compared.
+Both jobs ran in the engine, as 32 ranks of one worker in lock step, at scale 0.005 and on seed 1. Ghosts had four
+middles. Five epochs count, after five others. Cells are segments → ghosts, scaled to scale 1. These are single runs on
+a very busy machine, so times may be off by a third. Every digest of ghosts was checked. Their limits on trees and loads
+shrank with the scale, which may overstate `clusters` and `new-hub`.
+
+| Shape | Bytes a change | All CPU, s | Busiest thread, s | Worst epoch after the close, s |
+|---|--:|--:|--:|--:|
+| `ladder-storm` | 568 → 564 | 113 → 136 | **4.4 → 17.6** | 2.6 → 10.3 |
+| `shuffle` | 968 → 442 | 174 → 128 | **8.2 → 22.0** | 5.4 → 26.1 |
+| `clusters` | 170 → 247 | 39 → 57 | **1.6 → 4.2** | 0.7 → 1.7 |
+| `deep-tree` | 502 → 291 | 70 → 50 | **2.9 → 5.3** | 1.2 → 2.5 |
+| `join` | 518 → 283 | 121 → 76 | **5.5 → 9.9** | 2.2 → 5.4 |
+| `stairs` | 543 → 291 | 72 → 60 | **2.8 → 4.9** | 1.6 → 4.3 |
+| `path-storm` | 679 → 390 | 118 → 103 | **4.7 → 7.4** | 2.2 → 4.1 |
+| `chords` | 183 → 193 | 117 → 46 | **5.7 → 8.4** | 3.6 → 3.1 |
+| `tree` | 397 → 301 | 44 → 37 | **2.1 → 2.9** | 0.8 → 1.3 |
+| `new-hub` | 143 → 176 | 30 → 47 | **1.8 → 2.5** | 1.8 → 1.3 |
+| `cycles` | 1,475 → 1,013 | 39 → 28 | 1.7 → 2.0 | 0.9 → 1.8 |
+| `nested` | 170 → 155 | 55 → 57 | 2.4 → 2.3 | 1.0 → 0.8 |
+| `critical` | 373 → 211 | 53 → 37 | 2.1 → 1.6 | 1.0 → 0.6 |
+| `hub-loss` | 358 → 191 | 87 → 54 | 4.3 → 3.0 | 2.9 → 2.8 |
+| `pop-up-hubs` | 340 → 171 | 74 → 53 | 4.4 → 2.7 | 3.1 → 0.9 |
+| `caterpillar` | 833 → 254 | 182 → 69 | 9.7 → 5.8 | 3.2 → 3.5 |
+| `ordinary` | 268 → 130 | 53 → 29 | 2.2 → 1.3 | 1.0 → 0.4 |
+| `ageing` | 275 → 185 | 99 → 49 | 4.7 → 2.5 | 2.4 → 1.6 |
+| `ladder` | 153,464 → 63,162 | 6 → 4 | 0.6 → 0.2 | 0.3 → 0.4 |
+| `twins` | 249 → 122 | 33 → 14 | 2.2 → 0.6 | 2.0 → 0.2 |
+
+**10 of these miss the aim of being at most a fifth slower,** by their busiest thread. Most are long paths or trees
+whose links keep changing, so that no grouping lasts and the levels above the shards get much of the graph. At the top
+of `shuffle`, every label is placed again in each epoch. More workers would speed up segments on these, and not the top.
+
+`late-graph` misses too. It was run only before the middles, with 16 ranks. The top took 32 s an epoch on average,
+against 7 for a rank of segments, all of it in the epoch that removes the whole graph. Its worst epoch after the close
+took 19 to 22 s, against 46.
+
+The other shapes were run with 16 ranks and two middles. Their digests were right, and none was over a fifth slower.
 
 ## Repeating this
 
