@@ -110,6 +110,18 @@ the middles. Cells are the top's messages and ms an epoch, and then the busiest 
 message as the top did, since it also publishes, and hears from ghosts. So all of this level together costs two to four
 times the CPU. More middles leave more for the top, so this will not carry five times the rate.
 
+The simulator's `lockstep`, with 52 workers and so six middles, shows the price. We raised its bounds on hops and on all
+bytes to a tenth above these counts, and lowered those on the busiest ranks. The figures with one top are its earlier
+bounds, less a tenth.
+
+| Graph | Hops after the close | MB to all ranks | MB to the busiest ranks |
+|---|--:|--:|--:|
+| `payments` | 11 → 13 | 41 → 44 | 3.4 → 2.6 |
+| `identity-skewed` | 12 → 15 | 47 → 56 | 4.9 → 4.1 |
+| `ordinary` 1 | 12 → 15 | 51 → 63 | 9.9 → 6.0 |
+| `ordinary` 2 | 11 → 14 | 55 → 62 | 9.3 → 4.9 |
+| `ordinary` 3 | 11 → 13.8 | 45 → 52 | 6.4 → 3.6 |
+
 With two middles the busiest thread gained almost nothing on `ordinary`, and lost a quarter to three fifths on awkward
 shapes. So a cluster with under 32 workers has one.
 
@@ -141,4 +153,4 @@ applied 1.2 to 1.6 times, and the top heard 0 to 4% more on `ordinary`, and 23% 
   of a shard's time.
 - **A flood on an account that is not yet a hub** falls on one owner and one home until the news has spread. Segments
   had deputies for that.
-- **The awkward shapes** were checked for their answers, and not timed against segments.
+- **Awkward shapes** are in [the entry on the top](cost-of-the-top.md).

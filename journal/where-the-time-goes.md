@@ -126,8 +126,8 @@ replica of 24 machines, which is the least that has spares? Is it quicker with 4
 
 ## Layouts
 
-Which layout of 128 machines is quickest for ghosts: seven replicas of 12 members, five of 16, or four of 24? Replicas now
-take the quietest machines, and only the whole cluster shows how quiet those are, and what so many copies cost.
+Which layout of 128 machines is quickest for ghosts: seven replicas of 12 members, five of 16, or four of 24? Replicas
+now take the quietest machines, and only the whole cluster shows how quiet those are, and what so many copies cost.
 
 At scale 1 the top fell behind in all seven replicas. So we ask again at scale 0.5, where it keeps up.
 

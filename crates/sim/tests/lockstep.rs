@@ -21,17 +21,17 @@ fn assert_within(shape: Shape, seed: u64, bounds: [f64; 4]) {
 
 #[test]
 fn payments_needs_no_more_after_a_close() {
-    assert_within(Shape::Payments, 1, [2.0, 12.1, 3.7, 45.0]);
+    assert_within(Shape::Payments, 1, [2.0, 14.3, 2.9, 48.5]);
 }
 
 #[test]
 fn identity_skewed_needs_no_more_after_a_close() {
-    assert_within(Shape::IdentitySkewed, 1, [2.0, 13.2, 5.4, 52.0]);
+    assert_within(Shape::IdentitySkewed, 1, [2.0, 16.5, 4.5, 62.0]);
 }
 
 #[test]
 fn ordinary_graphs_need_no_more_after_a_close() {
-    assert_within(Shape::Ordinary, 1, [2.0, 13.2, 10.9, 56.0]);
-    assert_within(Shape::Ordinary, 2, [2.0, 12.1, 10.2, 60.0]);
-    assert_within(Shape::Ordinary, 3, [2.0, 12.1, 7.0, 50.0]);
+    assert_within(Shape::Ordinary, 1, [2.0, 16.5, 6.6, 70.0]);
+    assert_within(Shape::Ordinary, 2, [2.0, 15.4, 5.4, 68.5]);
+    assert_within(Shape::Ordinary, 3, [2.0, 15.1, 4.0, 57.0]);
 }
