@@ -53,10 +53,11 @@ impl Rounds {
         Self { layout, round, next, allowance, has_sent_all, split, digest, feed, digests, rows }
     }
 
-    /// The home of the next block's accounts. The top's worker may take none.
+    /// The home of the next block's accounts. The workers before the shards take none, and deal out their blocks in turn.
     fn home(&self, cx: &Context) -> Home {
         let shards = cx.middles.shards();
-        let other = shards.start + (self.next as usize % shards.len()) as Home;
+        let turn = self.next as usize * usize::from(shards.start) + usize::from(cx.shard.me());
+        let other = shards.start + (turn % shards.len()) as Home;
         Some(cx.shard.me()).filter(|it| shards.contains(it)).unwrap_or(other)
     }
 
