@@ -1,13 +1,12 @@
 //! A block's vertices and segments.
 
 use std::collections::BTreeMap;
-use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
-use tidewater_dataflow::varint;
 
 use crate::journal::Journal;
+use crate::values::Ring;
 
 /// Vertices by slot, and segments by label. Either may stand unused.
 #[derive(Clone)]
@@ -50,16 +49,6 @@ pub(crate) enum Origin {
     New,
     PartOf { ring: Ring, is_anchor: bool },
 }
-
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
-pub(crate) struct Ring {
-    pub id: u64,
-    pub size: Short<u64>,
-}
-
-/// A number that is stored in as few bytes as it needs.
-#[derive(Clone, Copy, PartialEq)]
-pub(crate) struct Short<N>(pub N);
 
 impl Block {
     /// Its vertices, in no order.
@@ -118,16 +107,4 @@ pub(crate) fn mix(x: u64) -> u64 {
     let x = (x ^ x >> 30).wrapping_mul(0xBF58_476D_1CE4_E5B9);
     let x = (x ^ x >> 27).wrapping_mul(0x94D0_49BB_1331_11EB);
     x ^ x >> 31
-}
-
-impl<N: Copy + Into<u64>> BorshSerialize for Short<N> {
-    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        varint::write(&self.0, writer)
-    }
-}
-
-impl<N: TryFrom<u64>> BorshDeserialize for Short<N> {
-    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
-        varint::read(reader).map(Self)
-    }
 }

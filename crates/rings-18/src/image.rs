@@ -6,7 +6,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use smallvec::SmallVec;
 
-use crate::block::{Block, End, Short, Vertex, mix};
+use crate::block::{Block, End, Vertex, mix};
+use crate::values::Short;
 
 impl BorshDeserialize for Block {
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {

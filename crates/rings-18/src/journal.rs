@@ -4,7 +4,7 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::block::{Ring, Short};
+use crate::values::{Ring, Short};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Journal {

@@ -18,6 +18,7 @@ mod journal;
 mod outcome;
 mod redo;
 mod saved;
+mod values;
 
 pub use block::{Block, Vertex};
 pub use outcome::Outcome;

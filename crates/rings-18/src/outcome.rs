@@ -5,7 +5,8 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::block::{Block, Origin, Ring, mix};
+use crate::block::{Block, Origin, mix};
+use crate::values::Ring;
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct DefaultRing {

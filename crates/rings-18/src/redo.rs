@@ -5,8 +5,9 @@ use std::io;
 
 use borsh::BorshDeserialize;
 
-use crate::block::{Block, End, Origin, Short, Vertex, mix};
+use crate::block::{Block, End, Origin, Vertex, mix};
 use crate::journal::misfit;
+use crate::values::Short;
 
 const VERSION: u8 = 1;
 const ALL: [u64; 2] = [0, u64::MAX];
