@@ -118,7 +118,7 @@ fn may_cause(cause: &Event, event: &Event, epoch: u64) -> bool {
         (Kind::Sent, "report") => is_step || is_input || heard(&["report"]),
         (_, "advance" | "complete") => is_step || is_input || heard(&["report", "advance"]),
         (Kind::Mark, "announced") => is_news,
-        (Kind::Mark, "fed" | "batch fed") => {
+        (Kind::Mark, "fed" | "cut off" | "batch fed") => {
             is_news || heard(&["pushed", "forecast"]) || is(Kind::Task, &["coding"])
         }
         (Kind::Sent, "append" | "commit" | "heartbeat") | (Kind::Disk, "log") => {
