@@ -222,9 +222,14 @@ mod planted {
         assert!(exceeded.contains(&"to_announce"), "{exceeded:?}");
     }
 
+    /// Only an epoch that is not a cut is followed by a pause, and with increments each epoch here is one.
     #[test]
     fn a_pause_that_holds_each_epoch_until_its_close_is_caught() {
-        let exceeded = exceeded_with(Bug::PauseUntilClose);
-        assert!(exceeded.contains(&"to_compute"), "{exceeded:?}");
+        let is_slow = |plant| {
+            let trial = Trial { plant, full_saves: true, ..Trial::on(16) };
+            ON_16.exceeded_by(&trial.run().unwrap()).contains(&"to_compute")
+        };
+        assert!(is_slow(Some(Bug::PauseUntilClose)));
+        assert!(!is_slow(None));
     }
 }
