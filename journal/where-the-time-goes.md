@@ -124,17 +124,48 @@ workers. All 38 digests were right. The first two epochs took 272 and 297 ms, an
 The top now repairs in small batches and sends its verdicts early. Does the whole program keep up at scale 1 on one
 replica of 24 machines, which is the least that has spares? Is it quicker with 40 workers than with 80?
 
-## Layouts
+**It did not keep up with either.** With 40 workers, the first four epochs of seed 8101 took 132 to 159 ms, and then
+each took 1.3 s. With 80, the first three took 176 to 223 ms. On 128 machines with seven replicas of 12 members, the
+first seven took 120, 137, 192, 389, 474, 638 and 923 ms. All seven replicas then took 1.45 s an epoch, on quiet
+machines too. The digests of these three runs were not checked.
 
-Which layout of 128 machines is quickest for ghosts: seven replicas of 12 members, five of 16, or four of 24? Replicas
-now take the quietest machines, and only the whole cluster shows how quiet those are, and what so many copies cost.
-
-At scale 1 the top fell behind in all seven replicas. So we ask again at scale 0.5, where it keeps up.
+We first took the jump for one huge repair, because the top's steps after the close had no records in. That was wrong:
+they emptied its inbox. We also took 230 ms for the top's whole cost, though a trace begins only 300 ms before the
+close.
 
 ## The top's limits
 
 Does any setting of the job's limits make the top much cheaper after 30 epochs? Each setting needs 8 cores and 15 GiB
-for minutes, so they run side by side on machines of their own.
+for minutes, so they ran side by side on machines of their own, with the job alone at scale 0.25 or 0.3.
+
+**None does.** The top's load levels off by epoch 8, at about 0.6 messages, 0.4 placed vertices and 0.6 verdicts for
+each change. It is the same with 16 workers as with 48. Three seeds were within a sixth of each other, and a fourth
+needed a fifth as much. Each row below ran beside the default on one machine, for epochs 10 to 25. Two runs of the
+default differed by 8%.
+
+| Setting | The top's time | Its messages | Its vertices |
+|---|--:|--:|--:|
+| `small` 512, or 4,096 | −16%, −17% | Same | Same |
+| `sweep` 40 | +5% | −14% | +28% |
+| Repairs after 8,192 or 32,768 messages | +1% | Same | Same |
+| An effort of 32 in moving trees | +3% | Same | Same |
+
+So the work had to be shared, by [the middles](shipping-ghosts.md).
+
+## Layouts
+
+Which layout of 128 machines is quickest for ghosts? Replicas now take the quietest machines, and only the whole cluster
+shows how quiet those are, and what so many copies cost. At scale 1 the top fell behind, so these runs are at scale 0.5,
+before the middles. They ran in turn on the same machines, with seed 8101. Their digests were not checked.
+
+| Replicas × members | Workers | p50 / worst of 45, ms | Messages on the path | In flight, ms | Load, s |
+|---|--:|--:|--:|--:|--:|
+| **5 × 18** | 72 | **129 / 194** | 31 | 60 | 42 |
+| 4 × 23 | 92 | 153 / 233 | 32 | 61 | 40 |
+| 2 × 52, the old default | 512 | 454 / 3,528, falling behind | 50 | 210 | 44 |
+
+So we first made 5 × 18 the default. That was wrong, as the runs at scale 1 show. Twelve members had been too few for a
+load at scale 1 to pass without a refusal for memory, and eighteen still had a short one.
 
 ## Ghosts on 128 machines
 

@@ -20,5 +20,5 @@ If steady input stops in the middle of an epoch, the epochs since the last cut n
 That is no more than a failure would have repeated just before the input stopped.
 
 The story is `steady_input_is_computed_before_its_close_however_long_a_save_takes`. In virtual time the old behaviour,
-once it has begun, costs 43 ms an epoch on 16 machines (`--full-saves --plant pause-until-close`). An ordinary run there never gets
-as far as 10 s, so its figures are unchanged.
+once it has begun, costs 43 ms an epoch on 16 machines (`--full-saves --plant pause-until-close`). An ordinary run there
+never gets as far as 10 s, so its figures are unchanged.

@@ -19,16 +19,19 @@ const ENOUGH_WORKERS: u32 = 512;
 /// Of small machines, only the quickest third should be members.
 const WORKERS_ON_SMALL_MACHINES: u32 = 36 * WORKERS_PER_SMALL_MEMBER;
 
-/// Of 4 cores and 16 GiB, so many members hold 400M accounts. More were slower: see `journal/where-the-time-goes.md`.
-const ENOUGH_MEMBERS: u32 = 18;
-/// The nodes among which a replica finds so many quiet ones.
-const ENOUGH_IN_HOME: u32 = 25;
+/// So many members of 4 cores compute and save two million changes a second. Fewer were quicker at half that
+/// rate, but fell behind at all of it: see `journal/where-the-time-goes.md`.
+const ENOUGH_MEMBERS: u32 = 31;
+/// With more replicas of that size, 128 nodes would have too few spares to take the place of slow members.
+const ENOUGH_REPLICAS: u32 = 3;
 
 /// The replicas that suit so many machines in so many zones: see `journal/replicas.md`.
 pub fn usual_replicas(hosts: u32, zones: u32) -> u32 {
     let topology = Topology::of(hosts);
-    let racing = if zones > 1 || topology.is_sparse() { 0 } else { hosts / ENOUGH_IN_HOME };
-    zones.max(racing).max(if topology.fails_often() { 2 } else { 1 })
+    if zones <= 1 && !topology.is_sparse() && hosts >= ENOUGH_REPLICAS * ENOUGH_MEMBERS {
+        return ENOUGH_REPLICAS;
+    }
+    zones.max(if topology.fails_often() { 2 } else { 1 })
 }
 
 /// The workers that suit so many machines, of which nothing else is known.
@@ -100,15 +103,15 @@ mod tests {
     }
 
     #[test]
-    fn by_default_about_a_hundred_machines_race_small_replicas() {
+    fn by_default_about_a_hundred_machines_race_three_replicas() {
         let layout = |(hosts, zones)| {
             let replicas = usual_replicas(hosts, zones);
             (replicas, members(hosts, hosts, replicas, usual_workers(hosts, replicas))[1])
         };
-        let clusters = [(3, 3), (48, 0), (48, 3), (75, 0), (128, 0), (128, 3), (250, 0)];
+        let clusters = [(3, 3), (48, 0), (48, 3), (93, 0), (128, 0), (128, 3), (250, 0)];
         assert_eq!(
             clusters.map(layout),
-            [(3, 1), (2, 24), (3, 16), (3, 18), (5, 18), (3, 18), (2, 36)]
+            [(3, 1), (2, 24), (3, 16), (3, 31), (3, 31), (3, 31), (2, 36)]
         );
     }
 
