@@ -58,8 +58,8 @@ real runs' fault.
 
 ## What is not known
 
-- A move of the chain's owner can make another replica begin a new chain with a full save, if the owner is still behind
-  when the next save is due. That took 25 s in a simulated run that always wanted a save.
+- The chain's owner is [not moved while saves barely keep up](bugs/moving-the-owner-refused-input.md), however slow it
+  is.
 - Machines that are slow and show no stolen time are found only as stragglers, so only if they are three times worse.
 - The leader does not see the time before a close or after a completion, about 50 ms. So a replica that is just within
   the target by its measure is not losing.

@@ -30,7 +30,7 @@ use crate::checkpoint::{Pace, Scheduler, Trimming, UnsavedWork};
 use crate::context::{Context, Waiter};
 use crate::health::{FailureDetector, Monitor, Race, Stragglers};
 use crate::overlay::Neighbourhood;
-use crate::placement::next_change;
+use crate::placement::{Threshold, next_change};
 use crate::protocol::{Body, Heartbeat, HeartbeatReply};
 
 /// One node's term as leader.
@@ -117,13 +117,16 @@ impl Leader {
         self.trimming.follow(cx, announcer, situation.laggards(), input_waits);
 
         let straggler = self.stragglers.find(cx, announcer, detector, damping, &self.race);
-        let survey = detector.survey(
+        let mut survey = detector.survey(
             cx,
             (announcer, &self.race),
             damping,
             straggler.as_ref().map(|it| it.node),
             failed.keys().copied().collect(),
         );
+        if let Some(replica) = self.scheduler.pinned_owner(cx, announcer, space, unsaved) {
+            survey.replicas[replica as usize].threshold = Threshold::NEVER;
+        }
         let poorly_linked = survey.poorly_linked();
         self.detector.note_unsound(&poorly_linked, cx.now);
         let situation = Situation { cx, announcer, unsaved, detector: &self.detector, space };

@@ -104,6 +104,11 @@ impl Increments {
         }
     }
 
+    /// How long the last increment took, from its close to its seal.
+    pub fn took(&self) -> Duration {
+        self.took
+    }
+
     /// What the unsaved epochs must have cost before an increment is worth saving.
     pub fn work_worth_saving(&self, cx: &Context) -> Duration {
         // Much of an epoch's work is done before its close, where only the size of its input shows it.

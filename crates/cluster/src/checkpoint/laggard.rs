@@ -47,14 +47,8 @@ impl Laggard {
         (is_passed && now.0 <= cut.epoch).then_some(Unreached { cut, first, latest })
     }
 
-    /// Whether another replica is serving, and has waited long enough for `owner` if it began to at `since`.
-    fn has_waited(
-        &self,
-        cx: &Context,
-        announcer: &Announcer,
-        owner: &GenerationRecord,
-        since: Duration,
-    ) -> bool {
+    /// How long `owner` is waited for.
+    pub fn patience(&self, cx: &Context, owner: &GenerationRecord) -> Duration {
         // Among hundreds of small machines, a full save would put the replica that serves behind too.
         let Pressure { bytes_per_second, share_of_limit, .. } = self.pressure;
         let patience = match cx.ledger.grid().is_sparse() {
@@ -63,8 +57,19 @@ impl Laggard {
                 full_save_time(cx, owner, bytes_per_second).mul_f64((1.0 - share_of_limit).max(0.0))
             }
         };
+        patience.max(WAIT_FOR_SAVER)
+    }
+
+    /// Whether another replica is serving, and has waited long enough for `owner` if it began to at `since`.
+    fn has_waited(
+        &self,
+        cx: &Context,
+        announcer: &Announcer,
+        owner: &GenerationRecord,
+        since: Duration,
+    ) -> bool {
         announcer.is_covered(cx, owner.generation)
-            && cx.now > since + patience.max(WAIT_FOR_SAVER) + cx.ledger.backoff()
+            && cx.now > since + self.patience(cx, owner) + cx.ledger.backoff()
     }
 
     /// Whether `owner` has stood still for so long already that it is to get no cut.

@@ -13,12 +13,12 @@ use std::time::Duration;
 use tidewater_ledger::{Cut, GenerationRecord};
 use tidewater_progress::{Epoch, Generation};
 
-use super::DiskSpace;
 use super::attempts::Attempts;
 use super::budget::LEAST_BYTES;
 use super::cost::{input_worth_trimming, saved_bytes};
 use super::increments::{Increments, Pressure, segments_within};
 use super::laggard::Laggard;
+use super::{DiskSpace, UnsavedWork};
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::Plan;
@@ -152,6 +152,28 @@ impl Scheduler {
             && space
                 .slack(cx, announcer)
                 .is_some_and(|it| self.increments.segments(cx, it).is_some())
+    }
+
+    /// The replica that must not be moved by choice just now. It alone can extend the chain, and nothing is saved
+    /// until its successor has restored, replayed and saved an increment. By then the checkpoint would have been
+    /// given to another replica to save in full, or input would be waiting.
+    pub fn pinned_owner(
+        &self,
+        cx: &Context,
+        announcer: &Announcer,
+        space: &DiskSpace,
+        unsaved: &UnsavedWork,
+    ) -> Option<u32> {
+        let view = cx.state().checkpoints();
+        let has_no_heir = |owner: &&GenerationRecord| {
+            let mut others = cx.generations().filter(|it| it.replica != owner.replica).peekable();
+            others.peek().is_some() && !others.any(|it| view.can_extend(it.generation))
+        };
+        let owner = cx.generations().filter(|it| view.is_owner(it.generation)).find(has_no_heir)?;
+        let (recovery, room) = unsaved.recovery_and_room(cx, owner);
+        let is_back_in_time = recovery <= self.laggard.patience(cx, owner)
+            && recovery + self.increments.took() <= room;
+        (!is_back_in_time && self.prefers_increment(cx, announcer, space)).then_some(owner.replica)
     }
 
     /// The full save that waits for a close, if only an increment fits.

@@ -18,7 +18,7 @@ use std::time::Duration;
 use tidewater_ledger::{Availability, Cut, GenerationRecord};
 use tidewater_progress::{Epoch, Generation};
 
-use super::cost::is_haste_futile;
+use super::cost::{is_haste_futile, restore_time};
 use super::haste::HURRIED_FROM;
 use super::recovery_cost::{Pace, RecoveryCost, Took, is_leader};
 use super::speed::{Speed, weight_with_input};
@@ -345,6 +345,19 @@ impl UnsavedWork {
     /// The unsaved work as a share of its limit.
     pub fn share_of_limit(&self) -> f64 {
         self.share_of_limit
+    }
+
+    /// How long a successor of `record` would take to restore and to replay, and how much more work the
+    /// limit allows.
+    pub fn recovery_and_room(
+        &self,
+        cx: &Context,
+        record: &GenerationRecord,
+    ) -> (Duration, Duration) {
+        let limit = self.cost.limit(cx, record);
+        let work = limit.mul_f64(self.share_of_limit);
+        let restore = restore_time(cx, record, self.cost.pace.and_then(|it| it.bytes_per_second));
+        (restore + work, limit.saturating_sub(work))
     }
 
     /// Whether there is so much work since the checkpoint that another is due.

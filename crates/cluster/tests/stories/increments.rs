@@ -389,3 +389,48 @@ fn an_upgrade_is_tried_on_twenty_epochs_however_often_increments_are_saved() {
     world.run_for(seconds(1));
     assert!(state(&world).builds().fence >= Some(Epoch(state(&world).first_epoch().0 + 20)));
 }
+
+/// Closes an epoch each second, until `is_done` or for so many. No input may wait, and no save be full.
+fn only_increments(world: &mut World, most: u32, is_done: impl Fn(&World) -> bool) -> bool {
+    (0..most).any(|_| {
+        let next = world.now + seconds(1);
+        let is_well = |world: &World| {
+            assert_eq!(world.node(0).admission(), Ok(()));
+            assert!(state(world).pending_checkpoint().is_none_or(Checkpoint::is_increment));
+            world.now >= next
+        };
+        world.send_epoch(0);
+        world.run_until(is_well);
+        is_done(world)
+    })
+}
+
+#[test]
+fn an_owner_that_is_losing_the_race_is_moved_only_once_that_costs_no_full_save_and_no_input() {
+    let mut world = with_cargo(32, |config| {
+        with_two_replicas(config);
+        config.workers = 16;
+    });
+    steady_epochs(&mut world, 24);
+    let owner = sealed(&world).cut().generation;
+    let mut records = (0..2).flat_map(|replica| state(&world).generation(replica));
+    let members = &records.find(|it| it.generation == owner).unwrap().members;
+    let holds_worker_0 = |&node: &u32| world.workers_of(node).contains(&0);
+    let slow = members.iter().map(|it| it.node.0).find(holds_worker_0).unwrap();
+    let is_moved = |world: &World| !world.members(0).contains(&slow);
+    // An epoch takes 0.6 s, and an increment covers eight. That leaves no time for a replay.
+    for node in 0..32 {
+        world.slow_down(node, 150, 1);
+        world.slow_saves(node, seconds(7));
+    }
+    only_increments(&mut world, 15, |_| false);
+    world.steal_from(slow, 35);
+    world.slow_down(slow, 200, 1);
+    only_increments(&mut world, 40, |_| false);
+    for node in 0..32 {
+        world.slow_down(node, if node == slow { 200 } else { 1 }, 1);
+        world.slow_saves(node, Duration::ZERO);
+    }
+    assert!(only_increments(&mut world, 30, is_moved), "it has kept its slow member for good");
+    only_increments(&mut world, 10, |_| false);
+}
