@@ -7,7 +7,7 @@ use super::situation::Situation;
 use crate::health::{recent_takers, shares};
 use crate::placement::{
     Burdens, Change, SlowNode, assign_ranks, give_the_root_a_share, holders_in,
-    holders_of_checkpoint, place_workers,
+    holders_of_checkpoint, place_workers, spread_the_helpers,
 };
 
 #[derive(Clone)]
@@ -48,12 +48,15 @@ impl Seating {
             held[0].extend(members.last().map(|it| it.node));
         }
         let before = holders_in(state, change.replica, cx.config.workers);
-        let holders = match state.format() {
+        let mut holders = match state.format() {
             // The last release must be able to read the plans of an upgrade that is undone.
             ..16 => Vec::new(),
             _ if members.is_empty() => before.clone(),
             _ => place_workers(&members, &slow_nodes, &held, change.is_urgent),
         };
+        if burdens.are_measured && !change.is_urgent {
+            spread_the_helpers(&mut holders, &members, &burdens);
+        }
         give_the_root_a_share(&mut members, &holders);
         let workers = (0..).map(WorkerId).zip(holders.iter().copied());
         let moves =

@@ -19,7 +19,7 @@ pub(crate) use self::plan::{
     Cause, Plan, SlowNode, first_epoch, holders_in, holders_of_checkpoint, place_workers, placement,
 };
 pub(crate) use self::planner::{Change, NodeHealth, Presence, Running, Survey, next_change};
-pub(crate) use self::ranks::{Burdens, assign_ranks, give_the_root_a_share};
+pub(crate) use self::ranks::{Burdens, assign_ranks, give_the_root_a_share, spread_the_helpers};
 pub(crate) use self::size::{can_lose_a_member, fewest_members, most_members};
 pub use self::size::{fewest_nodes, usual_replicas, usual_workers};
 pub(crate) use self::spares::Threshold;

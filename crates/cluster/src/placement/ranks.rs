@@ -12,6 +12,10 @@ use tidewater_progress::Tree;
 use super::plan::SlowNode;
 use super::spares::BEARABLE_BURDEN;
 
+/// Jobs give worker 0's helpers the next numbers. They are taken to be one worker in so many, and at most so many.
+const HELPERS_ONE_IN: usize = 8;
+const MOST_HELPERS: usize = 6;
+
 /// The nodes that have less time for the job than others.
 pub(crate) struct Burdens<'a> {
     pub leader: NodeId,
@@ -61,6 +65,25 @@ pub(crate) fn assign_ranks(
     coordinators.retain(|&node| burden(node) <= BEARABLE_BURDEN / 2);
     if let Some(place) = members.iter().position(|it| coordinators.contains(&it.node)) {
         members.swap(place, members.len() - 1);
+    }
+}
+
+/// Every epoch waits for worker 0's helpers too. So each gets a quiet member of its own, by changing places with
+/// another worker. One that has such a member already stays there, and any other avoids the root.
+pub(crate) fn spread_the_helpers(holders: &mut [NodeId], members: &[Member], burdens: &Burdens) {
+    let handicap = |node| (burdens.burden)(node) + (burdens.slowness)(node);
+    for helper in 1..=(holders.len() / HELPERS_ONE_IN).min(MOST_HELPERS) {
+        let (seated, held_by) = (&holders[..helper], holders[helper]);
+        let is_free = |node: &NodeId| {
+            !seated.contains(node) && burdens.slow.iter().all(|it| it.node != *node)
+        };
+        let free = members.iter().skip(1).rev().map(|it| it.node).filter(is_free);
+        let Some(quietest) = free.min_by_key(|&node| handicap(node)) else { return };
+        if (!is_free(&held_by) || handicap(held_by) > handicap(quietest) + BEARABLE_BURDEN)
+            && let Some(other) = holders.iter().rposition(|&node| node == quietest)
+        {
+            holders.swap(helper, other);
+        }
     }
 }
 

@@ -1,5 +1,6 @@
 //! Workers stay on the nodes that hold their state.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use crate::world::World;
@@ -171,5 +172,40 @@ fn every_replica_is_soon_moved_off_its_slow_machines_one_after_another() {
             let quietest = record.members.iter().map(|it| it.node.0 % 7).min();
             assert_eq!(Some(coordinator(&world, replica) % 7), quietest);
         }
+    }
+}
+
+#[test]
+fn after_a_swap_worker_0_and_its_helpers_each_have_a_quiet_machine_of_their_own() {
+    let mut world = World::new(32, |config| {
+        frequent_checkpoints(config);
+        (config.replicas, config.workers) = (2, 48);
+        config.latency_target = Duration::from_millis(50);
+    });
+    let leader = world.leader(0);
+    for _ in 0..12 {
+        world.finish_epochs(leader, 1);
+        world.run_for(seconds(1));
+    }
+    let holders = |world: &World, replica| {
+        let record = world.node(leader).ledger().state().generation(replica).unwrap();
+        let members = || record.members.iter().map(|it| it.node.0);
+        let holder = |worker| members().find(|&it| world.workers_of(it).contains(&worker));
+        Vec::from_iter((0..=6).map(|worker| holder(worker).unwrap()))
+    };
+    // These are more than there are spares, so some stay members.
+    let noisy = Vec::from_iter((0..2).flat_map(|it| holders(&world, it).split_off(2)));
+    noisy.iter().for_each(|&node| world.steal_from(node, 15));
+    let slow = [0, 1].map(|it| holders(&world, it)[0]);
+    for (place, node) in (0..).zip(slow) {
+        world.steal_from(node, 35);
+        world.slow_down(node, 40 + 30 * place, 1);
+    }
+    epochs_until_rid_of(&mut world, &slow);
+    world.finish_epochs(leader, 5);
+    assert!(world.members(leader).iter().any(|it| noisy.contains(it)));
+    for holders in [0, 1].map(|it| holders(&world, it)) {
+        assert_eq!(BTreeSet::from_iter(&holders).len(), 7, "{holders:?}");
+        assert!(holders.iter().all(|it| !noisy.contains(it)), "{holders:?} of {noisy:?}");
     }
 }
