@@ -115,7 +115,9 @@ pub(crate) fn place_workers(
     let as_ranks =
         |nodes: &Vec<NodeId>| nodes.iter().filter_map(|it| ranks.get(it)).copied().collect();
     let held = Vec::from_iter(holders.iter().map(as_ranks));
-    if !is_urgent || !Topology::of(members.len()).has_spares() {
+    // Workers that nobody has held were not saved together. Rounds keep the first few, which are the busiest, apart.
+    let is_new = holders.iter().all(Vec::is_empty);
+    if is_new || !is_urgent || !Topology::of(members.len()).has_spares() {
         return nodes_of(deal_around(&limits, &held), members);
     }
     let mut order = Vec::from_iter(0..holders.len());
