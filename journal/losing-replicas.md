@@ -38,6 +38,10 @@ simulator.
 Up to 128 nodes, each of three or more replicas takes one member for four workers, if that is under three quarters of
 its home. On real machines, 7 replicas of 18 had beaten 3 of 42, but a home of 18 has room for only three spares.
 
+After a swap, worker 0 and its helpers, which are the next eighth of the workers up to six, each get a quiet member of
+their own. Before, worker 0 was seated first and the dealing then began at the same member, so a replica that did not
+own the chain had workers 0 and 1 on one machine. A story shows that. The gain has not been timed.
+
 ## In the stories
 
 Every replica gets one member that loses 35% of its time, and makes each epoch late. On 32 nodes with two replicas, and

@@ -3,6 +3,9 @@
 //! Only the replica that owns the chain can save an increment, and any other must save in full. So **the owner is
 //! waited for as long as that full save would take,** and for less as the unsaved work nears its limit. One that is
 //! half way to its cut by then keeps it.
+//!
+//! So does a generation that was started to save the last closed epoch, unless it stalls. No close was coming, so
+//! any other would have to restore and replay too.
 
 use std::time::Duration;
 
@@ -92,8 +95,11 @@ impl Laggard {
         let Unreached { cut, first, latest } = self.unreached?;
         let is_needed =
             cx.state().unsaved_bulk_load().is_some() || cx.state().builds().fence.is_some();
-        let is_far = 2 * latest.0.0 <= first.0.0 + cut.epoch.0
-            && self.has_waited(cx, announcer, cx.generation(cut.generation)?, first.1);
+        let saver = cx.generation(cut.generation)?;
+        let was_started_for_it = Plan::of(saver).live_from == cut.epoch.next();
+        let is_far = !was_started_for_it
+            && 2 * latest.0.0 <= first.0.0 + cut.epoch.0
+            && self.has_waited(cx, announcer, saver, first.1);
         let has_stalled = !self.pressure.is_saver_recovering
             && cx.now > latest.1 + SAVE_DEADLINE + cx.ledger.backoff();
         ((is_far || has_stalled) && !is_needed).then_some(cut)

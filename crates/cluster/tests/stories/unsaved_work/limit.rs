@@ -215,6 +215,28 @@ fn nor_do_they_if_no_close_comes_without_input() {
     fail_every_checkpoint(by_hand, Busy::offer_and_close);
 }
 
+/// Failed checkpoints have used up the epochs that are let in, so the next needs a replay, and a long one.
+#[test]
+fn replicas_are_not_restarted_in_turn_for_a_save_that_no_close_comes_for() {
+    let mut busy = Busy::with_cargo(6, 1 << 20, |config| {
+        by_hand(config);
+        config.replicas = 2;
+    });
+    busy.world.set_quotas(0);
+    (0..6).for_each(|node| busy.world.leave_room(node, 1 << 20));
+    busy.offer_and_close(90);
+    assert_eq!(busy.last_refusal, Some(Backpressure::Unsaved));
+
+    busy.world.limit_disks(1 << 30);
+    let (generations, deadline) = (busy.world.generations.len(), busy.world.now + seconds(240));
+    while busy.world.node(0).status().checkpoint.is_none() {
+        assert!(busy.world.now < deadline, "nothing is saved");
+        busy.offer_and_close(1);
+    }
+    assert!(busy.world.generations.len() <= generations + 1);
+    busy.world.run_until(|world| world.node(0).admission().is_ok());
+}
+
 /// One follower's workers stall for 22 s of an open epoch, and three epochs then end on time. By its own
 /// estimate it is over the limit. By the leader's, no checkpoint is due.
 fn with_a_follower_over_the_limit() -> (Busy, u32) {
