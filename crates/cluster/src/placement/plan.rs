@@ -146,3 +146,23 @@ fn limits(members: &[Member], slow_nodes: &[SlowNode], workers: u32) -> Vec<u32>
 pub(crate) fn first_epoch(record: &GenerationRecord) -> Epoch {
     record.base.map_or(Epoch(0), |base| base.epoch.next())
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use tidewater_ledger::Incarnation;
+
+    use super::*;
+
+    #[test]
+    fn the_first_workers_of_a_new_cluster_have_a_member_each() {
+        for (members, workers) in [(18, 72), (24, 96), (57, 512)] {
+            let member = |node| Member { node: NodeId(node), incarnation: Incarnation(1) };
+            let all = Vec::from_iter((0..members).map(member));
+            let holders = place_workers(&all, &[], &vec![Vec::new(); workers], true);
+            assert_eq!(holders[0], NodeId(members - 1));
+            assert_eq!(BTreeSet::from_iter(&holders[..7]).len(), 7, "{holders:?}");
+        }
+    }
+}
