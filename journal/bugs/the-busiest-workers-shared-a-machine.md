@@ -11,7 +11,16 @@ their numbers.
 
 **Fix.** They are dealt in rounds, as in a smaller replica.
 
-**A wrong guess.** We suspected that chunks, items or the middles' pages were too coarse for the simulator's weight. With
-finer ones, the first saves took as many epochs.
+**A wrong guess.** We suspected that chunks, items or the middles' pages were too coarse for the simulator's weight.
+With finer ones, the first saves took as many epochs.
 
 **Test.** `the_first_workers_of_a_new_cluster_have_a_member_each`
+
+**What it gains,** in one run of that guard each:
+
+| | Before | After |
+|---|--:|--:|
+| Saves | 2 | 7 |
+| Age of the checkpoint at most, epochs | 32 | 9 |
+| Median / worst epoch, ms | 165 / 179 | 146 / 172 |
+| Worst epoch after the loss of a member, ms | 958 | 258 |
