@@ -6,6 +6,7 @@ use std::mem::take;
 use tidewater_dataflow::{Capability, Epoch, Input, OperatorBuilder, Scope, Watch, WorkerId};
 
 use crate::agenda::{APPLY, Agenda, OPEN, STAGE_BEFORE, Turn, later};
+use crate::load::Load;
 use crate::phase::Context;
 use crate::port::{Port, Run, enter};
 use crate::present::{Applied, Correction, Memory, Present};
@@ -134,12 +135,13 @@ impl<S: Stage> Host<S> {
     }
 
     /// Tells the stage what the epoch's changes have done so far, and of the accounts and ends that a load has staged.
-    pub fn tell_of_changes(&mut self, (accounts, ends): (usize, usize), cx: &Context) {
-        let counts = cx.shard.counts();
+    pub fn tell_of_changes(&mut self, load: &Load, cx: &Context) {
+        let (counts, (accounts, ends)) = (cx.shard.counts(), load.size());
         self.phase.stage.hear_of_changes(Applied {
             new_accounts: counts.made + accounts as u64,
             new_links: counts.came + ends as u64 / 2,
             lost_links: counts.went,
+            stray_links: load.stray_links(),
         });
     }
 

@@ -246,6 +246,20 @@ fn the_first_load_reserves_for_the_state_that_its_close_builds() {
     assert!((70..100).contains(&each), "{each} for each account");
 }
 
+/// The merchants get their homes before the load begins to stage. Such a load took 500 bytes for each link.
+#[test]
+fn the_first_load_reserves_for_the_customers_of_many_merchants_but_not_of_one() {
+    let job = |scope: &Scope| dataflow(scope, &Ids::Numbers, Limits::default());
+    for (merchants, bytes) in [(60, 400..600), (1, 70..150)] {
+        let links = Vec::from_iter((0..LINKED).map(|it| (it, LINKED + it % merchants, 1i8)));
+        let mut run = TestCluster::new(job, 1, 1, 0).unwrap();
+        run.feed(LINKS, &links[..200]);
+        run.cut_off();
+        let each = reserved_once_fed(run, &links[200..]) / LINKED;
+        assert!(bytes.contains(&each), "{each} for each customer of {merchants}");
+    }
+}
+
 #[test]
 fn sightings_and_flags_reserve_when_offered_for_what_they_add_to_a_lapse() {
     let sightings = Vec::from_iter((1..=LINKED).map(|to| (0u64, to, Timestamp(DAY))));

@@ -1,5 +1,7 @@
 //! When an owner begins to stage, and what it does in each round of the load.
 
+use std::collections::BTreeMap;
+
 use super::dealer::{ACCOUNT, Dealer};
 use super::message::Message;
 use super::owner::Owner;
@@ -21,6 +23,8 @@ const LAST_OFFERS: u32 = LAST_START + 1;
 const WRITING: u32 = LAST_OFFERS + 1;
 /// No piece is heavier than one part in so many of a shard, or the shards would be uneven.
 const PIECES_A_SHARD: u64 = 64;
+/// An account with so many times [`Limits::hub`] links has become a hub, so its further neighbours get no ghosts.
+const SURELY_A_HUB: u32 = 4;
 /// To sort or look at so many ends or places costs about as much as a message does.
 const LOOKS_A_MESSAGE: usize = 4;
 
@@ -47,6 +51,9 @@ pub struct Load {
     task: Task,
     /// How many more new accounts this owner gives a home at once.
     allowance: usize,
+    /// If the owner had no account: how many staged links lead to each of those that it placed blindly, and their sum.
+    blindly_placed: Option<BTreeMap<u64, u32>>,
+    stray_links: u64,
     staging: Staging,
     search: Search,
     /// That of all its vertices.
@@ -88,6 +95,8 @@ impl Load {
             limits,
             task: Task::Stage,
             allowance: least.max(accounts / NEW_ONE_IN),
+            blindly_placed: (accounts == 0).then(BTreeMap::new),
+            stray_links: 0,
             staging: Staging::new(Keys(key)),
             search: Search::default(),
             weight: 0,
@@ -139,6 +148,12 @@ impl Load {
         self.staging.size()
     }
 
+    /// How many staged links lead to accounts that a first load placed blindly. Their shards may lack room for all
+    /// those neighbours, and then each such link makes a ghost and an open tree.
+    pub fn stray_links(&self) -> u64 {
+        self.stray_links
+    }
+
     pub fn begin(&mut self, round: u32) {
         (self.task, self.progress) = (Task::of(round, self.limits), 0);
         self.search.begin_round(Task::of(round + 1, self.limits) == Task::WriteHomes);
@@ -160,6 +175,11 @@ impl Load {
                 };
                 if owner.home(to).is_none() {
                     self.add((to, from), (0, delta), owner);
+                } else if let Some(placed) = &mut self.blindly_placed {
+                    let links = placed.entry(to).or_default();
+                    if *links < SURELY_A_HUB.saturating_mul(self.limits.hub) {
+                        (*links, self.stray_links) = (*links + 1, self.stray_links + 1);
+                    }
                 }
             }
         }

@@ -236,6 +236,13 @@ fn memory_follows_the_links_and_not_the_changes() {
     assert_eq!(sums(&run.finish().sent).values().sum::<i64>(), 300_000);
 }
 
+#[test]
+fn a_few_busy_accounts_do_not_hide_the_others_from_the_estimate() {
+    let mut run = Run::new(Model::default(), 1, Limits::default(), 1);
+    run.feed((0..50_000).map(|it| (1000 + it, it % 100, 1)));
+    assert!((45_000..75_000).contains(&run.loads[0].size().0), "{:?}", run.loads[0].size());
+}
+
 /// `LOAD_SCALE` sets another scale, and `--nocapture` shows the figures.
 #[test]
 fn a_load_places_accounts_about_as_well_as_one_thread_that_sees_the_whole_graph() {
