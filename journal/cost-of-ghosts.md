@@ -6,7 +6,7 @@ aims for CPU and bytes are still missed.
 
 ## The method
 
-We compared 7501e45b, which has segments, with the code of 7b1f1c7e, which has ghosts with middles and the new saving.
+We compared 7501e45b, which has segments, with the code of e13b122d, which has ghosts with middles and the new saving.
 The two took turns on a machine of 32 AMD EPYC cores that ran nothing else, though its host had other tenants. There
 were three rounds, with no warm-up. The seeds were drawn at random after the builds' sources were fixed, and the script
 and the generator are the same in both.

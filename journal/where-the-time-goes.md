@@ -86,7 +86,7 @@ What does an epoch that is on time cost outside the job, and do many small repli
 0.3 stood in for a job of a third of the cost. Whether a replica of quiet machines can be found, and what seven replicas
 cost the takers of input, depend on having all 128.
 
-These runs are of `487f0a1e` in the `quick` profile, with seed 39729, on the same machines. All 140 digests were right.
+These runs are of `d871dad9` in the `quick` profile, with seed 39729, on the same machines. All 140 digests were right.
 
 | Replicas × members | Workers | p50 / worst of 70, ms | Messages on the path | In flight, ms | Load, s |
 |---|--:|--:|--:|--:|--:|
