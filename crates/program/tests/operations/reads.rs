@@ -204,7 +204,8 @@ fn history_ends_where_its_bytes_do_unless_a_paged_read_holds_it() {
     let announce = |epoch| _ = cluster.announce(epoch, &random_changes(epoch % 2, 1000));
     cluster.announce(0, &chain(0..2));
     (1..60).for_each(announce);
-    assert_eq!(cluster.get("/v1/accounts/1?epoch=0").0, 410);
+    // Each worker has its own budget, and a quiet one keeps more. The list of hubs is read from them all.
+    assert_eq!(cluster.get("/v1/hubs?epoch=0").0, 410);
     // The workers keep more than the 20 epochs that a status falls back on.
     wait_until("the status has the oldest epoch", || {
         let oldest = cluster.get("/v1/status").1["oldest_epoch"].as_u64().unwrap();
@@ -215,7 +216,7 @@ fn history_ends_where_its_bytes_do_unless_a_paged_read_holds_it() {
     let mut pages = cluster.client.rings(None).members(1);
     assert_eq!(cluster.wait(pages.next(1)).unwrap().found, [Id(0)]);
     (60..120).for_each(announce);
-    assert_eq!(cluster.get("/v1/accounts/1?epoch=58").0, 410);
+    assert_eq!(cluster.get("/v1/hubs?epoch=58").0, 410);
     let rest = cluster.wait(pages.next(5)).unwrap();
     assert_eq!((rest.epoch, rest.found), (59, vec![Id(1), Id(2)]));
 }
