@@ -169,6 +169,105 @@ load at scale 1 to pass without a refusal for memory, and eighteen still had a s
 
 ## Ghosts on 128 machines
 
-With a middle level below the top and the new default layout, is p99 within 300 ms over 300 epochs of three fresh seeds?
-What do bursts, five times the rate, the loss of 63 machines and 48 machines in three zones give? The target is set at
-that size.
+With the middles and smaller replicas, is p99 within 300 ms over 300 epochs of fresh seeds? What do bursts, five times
+the rate, the loss of 63 machines and 48 machines in three zones give? The target is set at that size.
+
+**The target is missed on all four seeds.** All runs were at scale 1, in the `quick` profile, and those on 128 machines
+ran in this order on the same ones. The first row and the last are of a build from just before `7b1f1c7e`, whose shards
+merged trees of up to 512 vertices. A run was ended once it was far behind. Every digest was checked and was right, but
+for seed 26833, whose records we did not keep.
+
+| Code | Layout | Seed | Epochs | p50 / p99, ms | Over 300 ms | Load, s | What happened |
+|---|---|--:|--:|--:|--:|--:|---|
+| `7b1f1c7e` | 5 × 18 | 17432 | 86 | 1,298 / 13,417 | 73 | 95 | Behind from epoch 32. The saving replica was moved, and the full save refused input for over 22 s. |
+| | | 86697 | 300 | 238 / 6,074 | 101 | 73 | Behind in epochs 117 to 176, with four refusals |
+| | | 58611 | 32 | 1,593 / 2,685 | 22 | 97 | Behind from epoch 12, and then refused for 38 s |
+| | In bursts | 86697 | 20 | 480 / 591 | 20 | 52 | Kept up |
+| | Five times the rate | 86697 | 12 | 2,576 / 6,249 | 12 | 52 | 1.5 s for 9.3M changes |
+| | 3 × 31 | 17432 | 70 | 286 / 428 | 28 | 72 | Kept up |
+| | 4 × 23 | 17432 | 70 | 208 / 380 | 3 | 60 | Kept up, while the hosts were quieter |
+| | 3 × 31 | 58611 | 62 | 17,374 / 39,145 | 56 | 59 | Behind from epoch 11 |
+| | | 26833 | 64 | Fell 39 s behind | | 56 | Behind from epoch 14 |
+| `9c176f94` | 3 × 31 | 58611 | 73 | 13,930 / 35,101 | 70 | 64 | Behind from epoch 12 |
+| | | 17432 | 301 | 397 / 2,925 | 221 | 69 | Fell 2 to 3 s behind three times, and caught up |
+| `7b1f1c7e` | 48 machines, 3 × 13 | 17432 | 50 | 307 / 19,549 | 29 | 108 | Behind from epoch 36 |
+
+**The default is now 3 × 31,** since it carried the seed that 5 × 18 could not. The evidence is thin. Each layout ran
+once, and the hosts' noise drifted: one graph loaded in 73 s, and later in 52. 4 × 23 may well be better. Before
+`9c176f94`, a first generation also dealt the top and the middles to one member, until later moves parted them.
+
+### The table
+
+This is the last run of seed 17432, with the default layout. Iteration 0 opens the epoch, 1 and 2 apply, and 7 solves.
+The traced epochs are late ones and random ones in turn, so their means are above the run's median.
+
+| What | Took | Limit | How the limit is counted |
+|---|--:|--:|---|
+| 301 epochs: p50 / p99 / worst, ms (221 over 300) | 397 / 2,925 / 3,083 | 17 | 15 hops of 1 ms, 2 syncs of 1 ms, and 3% of 1.9M changes at 0.9 µs on a replica's 124 cores |
+| The load, s | 68.6 | 1.1 | The longer of 307M rows at 0.4 µs on those cores, and 34 bytes a row for the log and for each replica, at the 291 MB/s seen on a link |
+| The stall after freezing 63, s | 22.0 | 2.4 | Fetching a checkpoint of 44.5 GB over 65 such links |
+
+The traced epochs, with their ms: 101 (607.4), 103 (1183.6), 106 (1063.9), 231 (372.6), 287 (586.8).
+
+| Phase, median ms | 50% | 90% | all | computing | sending | disk | for a core | for a message | for others | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| fed | 79.0 | 90.3 | 172.1 | 33% | 1% | 8% | 21% | 29% | 9% | stolen 3, work 2 |
+| iteration 0 | 115.0 | 185.3 | 325.7 | 50% | 7% | 3% | 21% | 18% | 1% | stolen 4, work 1 |
+| iteration 1 | 409.9 | 417.3 | 420.3 | 14% | 10% | 9% | 15% | 40% | 12% | stolen 1, crowded 1 |
+| iteration 2 | 467.4 | 500.2 | 509.5 | 41% | 3% | 5% | 23% | 25% | 2% | waiting 5 |
+| iteration 7 | 526.9 | 532.6 | 553.9 | 18% | 2% | 16% | 18% | 37% | 10% | stolen 4, work 1 |
+| complete | 575.2 | 579.0 | 621.5 | 21% | 0% | 11% | 14% | 36% | 18% | stolen 5 |
+| announced | 591.4 | 597.6 | 671.5 | 41% | 1% | 10% | 15% | 24% | 8% | stolen 5 |
+
+| Critical path, mean ms | in all | computing | descheduled | queued | resting | in flight | syncing |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| store | 44.0 | 2.3 | 6.5 | 7.3 | 1.3 | 17.2 | 9.4 |
+| close | 22.7 | 2.1 | 0.1 | 2.3 | 2.6 | 12.0 | 3.6 |
+| compute | 661.3 | 140.1 | 149.0 | 57.0 | 16.1 | 294.8 | 4.2 |
+| announce | 34.8 | 2.4 | 0.1 | 9.4 | 0.0 | 21.0 | 1.9 |
+| in all | 762.8 | 147.0 | 155.7 | 76.0 | 20.0 | 345.0 | 19.1 |
+
+| Phase, s | Machines | 50% | 90% | all | computing | sending | disk | stolen | idle | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Load: stored and closed | 128 | 19.6 | 19.8 | 19.9 | 19% | 19% | 6% | 21% | 36% | Node 46: waiting for others |
+| Load: computed | 109 | 60.7 | 61.3 | 62.0 | 17% | 18% | 0% | 15% | 49% | Node 28: its host took 67% of the time that it asked for |
+| Load: saved and announced | 128 | 68.6 | 68.8 | 68.9 | 8% | 13% | 6% | 16% | 57% | Node 16: its host took 36% of the time that it asked for |
+| Recovery: in a new generation | 57 | 3.7 | 4.0 | 4.1 | 8% | 15% | 4% | 10% | 63% | Node 75: its host took 40% of the time that it asked for |
+| Recovery: state fetched | 57 | 12.9 | 15.4 | 15.6 | 19% | 22% | 6% | 13% | 40% | Node 2: waiting for others |
+| Recovery: announced | 65 | 22.0 | 22.2 | 22.4 | 13% | 16% | 2% | 17% | 51% | Node 110: its host took 52% of the time that it asked for |
+
+| µs of CPU a change | In all | not the node's | `pool` | `disk` | `control` | `peers` | `state` | `background` | `flush` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| By thread | 86.6 | 31.7 | 21.6 | 9.1 | 8.5 | 7.5 | 2.8 | 2.0 | 1.7 |
+
+| Sent for | the job | input | checkpoints | control |
+|---|--:|--:|--:|--:|
+| Bytes a change | 109 | 182 | 639 | 7 |
+| Messages a machine a second | 979 | 103 | 183 | 595 |
+
+| Machines, ranked in each column | computing | sending | disk | stolen | idle |
+|--:|--:|--:|--:|--:|--:|
+| 10% | 4% | 11% | 5% | 4% | 28% |
+| 50% | 13% | 16% | 6% | 14% | 45% |
+| 90% | 25% | 21% | 8% | 39% | 62% |
+| 100% | 36% | 28% | 10% | 57% | 73% |
+
+The stall is within 30 s, but over twice that of segments, whose checkpoint was half the size on another seed. The
+survivors then announced 13 epochs at 1.1 s each, and none in the run's last 10 s.
+
+### What stands in the way
+
+1. **The middles and the top.** With seed 58611, from epoch 10 on, the median middle took 270 to 530 ms of an epoch, and
+   the top 130 to 490. They wait for the shards' work, so that is enough to fall behind, in any layout.
+2. **Long steps as an epoch opens.** Single steps held a shard for 100 to 235 ms. Once a cluster is behind, those are on
+   the path, and the middles are idle meanwhile.
+3. **Stolen time.** Even a replica of the quietest machines spent a fifth to a third of its path without a core.
+4. **Saving.** Checkpoints sent 250 to 950 bytes a change, all from one replica. From 18 members, an increment of ten
+   epochs took 10 to 15 s. A cluster that was 2 s behind thus reached the limit on unsaved work, and refused input.
+   In the refusal of 38 s, two replicas were started again in turn, four times, for "saving the closed epochs, since no
+   close has come". We have not shown whether `7428a3ba` cures that.
+5. **Hops.** An epoch that is on time still has about 30 messages in a row, against a limit of 15.
+
+We changed nothing in the transport, the threads or the input path, since storing, closing and announcing took about 50
+ms of an epoch that was on time. The trace sometimes loses a path, and then shows an epoch of 20 or 30 ms. Leave such
+epochs out.
