@@ -2,7 +2,7 @@
 
 **Measuring and testing.** In 28 runs with 197 faults on one machine, an independent test found no lost batch and no
 wrong answer. It found a load that took nodes past their memory, which is now refused in time. The last six runs were on
-the code of fb834b38.
+the code of f13974cd.
 
 ## What was checked
 

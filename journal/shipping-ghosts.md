@@ -154,3 +154,16 @@ applied 1.2 to 1.6 times, and the top heard 0 to 4% more on `ordinary`, and 23% 
 - **A flood on an account that is not yet a hub** falls on one owner and one home until the news has spread. Segments
   had deputies for that.
 - **Awkward shapes** are in [the entry on the top](cost-of-the-top.md).
+
+## Why it was kept
+
+Neither design meets the target on [128 machines](where-the-time-goes.md). Ghosts take
+[less CPU and fewer bytes](cost-of-ghosts.md) on every `ordinary` seed, and ran 300 epochs there, which segments never
+did on such a graph. Against that, they take more memory, recovered later from the loss of 63 machines, and are
+[slower on half of the awkward shapes](cost-of-the-top.md#awkward-shapes). The two never ran the same seed on the same
+real machines, so those runs do not say which has the better tail.
+
+One test changed after the [second reading](outside-check-of-ghosts.md).
+`history_ends_where_its_bytes_do_unless_a_paged_read_holds_it` failed in 14 runs of 24. We infer that the account that
+it looked up often had a quiet shard, whose own budget was not full. It now reads the list of hubs, which asks every
+worker, and passed 48 runs of 48.

@@ -173,13 +173,13 @@ With the middles and smaller replicas, is p99 within 300 ms over 300 epochs of f
 the rate, the loss of 63 machines and 48 machines in three zones give? The target is set at that size.
 
 **The target is missed on all four seeds.** All runs were at scale 1, in the `quick` profile, and those on 128 machines
-ran in this order on the same ones. The first row and the last are of a build from just before `7b1f1c7e`, whose shards
+ran in this order on the same ones. The first row and the last are of a build from just before `e13b122d`, whose shards
 merged trees of up to 512 vertices. A run was ended once it was far behind. Every digest was checked and was right, but
 for seed 26833, whose records we did not keep.
 
 | Code | Layout | Seed | Epochs | p50 / p99, ms | Over 300 ms | Load, s | What happened |
 |---|---|--:|--:|--:|--:|--:|---|
-| `7b1f1c7e` | 5 × 18 | 17432 | 86 | 1,298 / 13,417 | 73 | 95 | Behind from epoch 32. The saving replica was moved, and the full save refused input for over 22 s. |
+| `e13b122d` | 5 × 18 | 17432 | 86 | 1,298 / 13,417 | 73 | 95 | Behind from epoch 32. The saving replica was moved, and the full save refused input for over 22 s. |
 | | | 86697 | 300 | 238 / 6,074 | 101 | 73 | Behind in epochs 117 to 176, with four refusals |
 | | | 58611 | 32 | 1,593 / 2,685 | 22 | 97 | Behind from epoch 12, and then refused for 38 s |
 | | In bursts | 86697 | 20 | 480 / 591 | 20 | 52 | Kept up |
@@ -188,13 +188,13 @@ for seed 26833, whose records we did not keep.
 | | 4 × 23 | 17432 | 70 | 208 / 380 | 3 | 60 | Kept up, while the hosts were quieter |
 | | 3 × 31 | 58611 | 62 | 17,374 / 39,145 | 56 | 59 | Behind from epoch 11 |
 | | | 26833 | 64 | Fell 39 s behind | | 56 | Behind from epoch 14 |
-| `9c176f94` | 3 × 31 | 58611 | 73 | 13,930 / 35,101 | 70 | 64 | Behind from epoch 12 |
+| `809d6ef3` | 3 × 31 | 58611 | 73 | 13,930 / 35,101 | 70 | 64 | Behind from epoch 12 |
 | | | 17432 | 301 | 397 / 2,925 | 221 | 69 | Fell 2 to 3 s behind three times, and caught up |
-| `7b1f1c7e` | 48 machines, 3 × 13 | 17432 | 50 | 307 / 19,549 | 29 | 108 | Behind from epoch 36 |
+| `e13b122d` | 48 machines, 3 × 13 | 17432 | 50 | 307 / 19,549 | 29 | 108 | Behind from epoch 36 |
 
 **The default is now 3 × 31,** since it carried the seed that 5 × 18 could not. The evidence is thin. Each layout ran
 once, and the hosts' noise drifted: one graph loaded in 73 s, and later in 52. 4 × 23 may well be better. Before
-`9c176f94`, a first generation also dealt the top and the middles to one member, until later moves parted them.
+`809d6ef3`, a first generation also dealt the top and the middles to one member, until later moves parted them.
 
 ### The table
 
@@ -265,7 +265,7 @@ survivors then announced 13 epochs at 1.1 s each, and none in the run's last 10 
 4. **Saving.** Checkpoints sent 250 to 950 bytes a change, all from one replica. From 18 members, an increment of ten
    epochs took 10 to 15 s. A cluster that was 2 s behind thus reached the limit on unsaved work, and refused input.
    In the refusal of 38 s, two replicas were started again in turn, four times, for "saving the closed epochs, since no
-   close has come". We have not shown whether `7428a3ba` cures that.
+   close has come". We have not shown whether `b679259e` cures that.
 5. **Hops.** An epoch that is on time still has about 30 messages in a row, against a limit of 15.
 
 We changed nothing in the transport, the threads or the input path, since storing, closing and announcing took about 50
