@@ -61,7 +61,7 @@ spec:
             matchLabels: {app: tidewater}
       containers:
         - name: node
-          image: tidewater:0.1.0
+          image: tidewater:0.6.0
           args: [node, --config=/etc/tidewater/cluster.toml, --id=$(ID), --data=/var/lib/tidewater, --threads=4, --json]
           env:
             - name: ID
