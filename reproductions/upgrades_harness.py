@@ -27,9 +27,9 @@ HEADERS = {
 
 
 def released():
-    """The program of release edfac79."""
+    """The program of release 0.2."""
     path = Path(os.environ.get("TIDEWATER_RELEASED", Path(product()).parent / "edfac79/tidewater"))
-    return path if path.exists() else cannot_tell("set TIDEWATER_RELEASED to the program of edfac79")
+    return path if path.exists() else cannot_tell("set TIDEWATER_RELEASED to the program of release 0.2")
 
 
 class Site:

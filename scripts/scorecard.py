@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Prints what the main job costs on each shape, beside each figure's floor and its value at release 63785029.
+"""Prints what the main job costs on each shape, beside each figure's floor and its value at release 0.5.
 
     scripts/scorecard.py                 # builds the programs, and takes ten minutes on 32 cores
     scripts/scorecard.py --short         # takes two minutes on 4 cores

@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 # Runs only when named.
-"""An upgrade from release b7f5093d changes an alert that was final, under the same chain.
+"""An upgrade from release 0.3 changes an alert that was final, under the same chain.
 
-A ring has 1,100 flagged members, so its alert's `flagged_members` is cut. Release b7f5093d keeps the smallest, and
+A ring has 1,100 flagged members, so its alert's `flagged_members` is cut. Release 0.3 keeps the smallest, and
 today's build keeps the newly flagged. The trial compares only digests, and the new build makes the alerts of every
 epoch since the checkpoint again. It then serves its own in place of those that readers were given.
 
-TIDEWATER_RELEASED must name the program of b7f5093d. With --control the node is restarted with that program instead.
+TIDEWATER_RELEASED must name the program of release 0.3. With --control the node is restarted with that program instead.
 """
 
 import sys

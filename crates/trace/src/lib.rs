@@ -2,7 +2,7 @@
 //!
 //! Every node keeps its recent [`Event`]s in a [`Recorder`]. Those around one epoch are that node's
 //! [`Trace`] of it. All nodes' traces are [`Merged`], and a [`Report`] follows the critical path through
-//! them. Nothing is ever decided by a trace. `docs/runbook.md` says how to read one.
+//! them. Nothing is ever decided by a trace. `crates/server/README.md` says how to read one.
 
 mod activity;
 mod causes;
