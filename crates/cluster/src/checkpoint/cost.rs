@@ -128,12 +128,12 @@ pub(crate) fn recovery_time(
     let restore = restore_time(cx, record, bytes_per_second);
     // If no epoch was ever on time, the estimate has the straggler in it, and must not grow for ever.
     let timed = announcer.timely_cost_since_checkpoint(cx).min(LONG_REPLAY);
-    restore + timed.max(untimed_replay_time(cx))
+    restore + conversion_time(cx) + timed.max(untimed_replay_time(cx))
 }
 
 /// About how long a new generation would take to catch up, after restoring.
 pub(crate) fn replay_time(cx: &Context, announcer: &Announcer) -> Duration {
-    announcer.cost_since_checkpoint().max(untimed_replay_time(cx))
+    conversion_time(cx) + announcer.cost_since_checkpoint().max(untimed_replay_time(cx))
 }
 
 /// The same for a bulk load that has no checkpoint behind it. Steady input is none, however heavy.
@@ -144,6 +144,16 @@ pub(crate) fn bulk_replay_time(cx: &Context) -> Duration {
 
 /// The same, judged by the amount of input alone.
 fn untimed_replay_time(cx: &Context) -> Duration {
-    let per_node = cx.state().retained_batch_bytes() as f64 / f64::from(cx.voters());
-    Duration::from_secs_f64(per_node / UNTIMED_BYTES_PER_SECOND)
+    time_to_compute(cx, cx.state().retained_batch_bytes())
+}
+
+/// A job may have to convert a checkpoint that another build saved, which is like a load of that size.
+fn conversion_time(cx: &Context) -> Duration {
+    let state = cx.state();
+    let inherited = state.checkpoint().filter(|it| it.build() != Some(state.builds().current));
+    time_to_compute(cx, inherited.map_or(0, |it| it.image_bytes()))
+}
+
+fn time_to_compute(cx: &Context, bytes: u64) -> Duration {
+    Duration::from_secs_f64(bytes as f64 / f64::from(cx.voters()) / UNTIMED_BYTES_PER_SECOND)
 }

@@ -294,3 +294,35 @@ fn a_changed_job_replays_past_the_cuts_at_which_its_digests_differ() {
     world.run_until(|world| world.node(0).status().checkpointing.is_some_and(|it| it.0 < 5));
     world.finish_epochs(0, 1);
 }
+
+#[test]
+fn a_node_that_comes_late_to_an_upgrade_gets_workers_only_once_the_new_build_has_saved() {
+    let mut world = World::running(job::keeping_cargo(), 3, |config| {
+        config.checkpoints.chunk_bytes = 64 << 10;
+    });
+    let saved_by = |world: &World| world.node(0).ledger().state().checkpoint()?.build();
+    for batch in (0..80).map(job::cargo) {
+        world.request(0, |node, now| node.submit(batch, now)).unwrap();
+    }
+    while saved_by(&world).is_none() {
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(1));
+    }
+    world.finish_epochs(0, 1);
+    ask(&mut world, NewBuild { gives_equal_answers: true, ..JOB_CHANGE }).unwrap();
+    world.run_until(|world| world.node(0).ledger().state().builds().is_on_trial());
+    (0..3).for_each(|node| world.kill(node));
+    world.build.0 = JOB_CHANGE.build;
+    let before = world.generations.len();
+    (0..2).for_each(|node| world.start(node));
+    world.run_until(|world| world.generations.len() > before);
+    world.start(2);
+    world.run_for(seconds(20));
+
+    while saved_by(&world) != Some(JOB_CHANGE.build) {
+        assert_eq!(world.generations.len(), before + 1, "the old checkpoint is restored again");
+        world.finish_epochs(0, 1);
+        world.run_for(seconds(1));
+    }
+    world.run_until(|world| world.members(0).len() == 3);
+}

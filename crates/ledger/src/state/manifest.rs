@@ -131,7 +131,8 @@ impl Checkpoint {
         self.all_chunks().map(|chunk| chunk.blob)
     }
 
-    pub(super) fn build(&self) -> Option<Build> {
+    /// The build that saved it, if that is known.
+    pub fn build(&self) -> Option<Build> {
         self.build
     }
 
