@@ -1,6 +1,6 @@
 """Upgrades a running cluster of a released program as docs/upgrades.md says, while a producer sends to it.
 
-It needs that program, which `upgrade_last_release` builds. With `TIDEWATER_PROGRAM` naming today's:
+It needs that program, which `build_last_release` builds. With `TIDEWATER_PROGRAM` naming today's:
 
     python acceptance/rehearse_upgrade.py RELEASED_PROGRAM
 """

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use crate::command::{Outcome, PLANTED_BUGS, cargo, root, run};
+use crate::command::{Outcome, PLANTED_BUGS, cargo, command, root, run};
 
 /// Where Cargo puts what it builds.
 pub fn target_dir() -> PathBuf {
@@ -16,6 +16,11 @@ pub fn build_tests() -> Outcome {
 /// The programs as they ship, which the documents' commands and the reproductions run.
 pub fn build_release() -> Outcome {
     run(&mut cargo(&["build", "--quiet", "--release", "--bin=tidewater", "--bin=hops"]))
+}
+
+/// The last release's program, from the repository's history.
+pub fn build_last_release() -> Outcome {
+    run(&mut command("bash", &["acceptance/build_last_release"]))
 }
 
 /// Builds `tidewater` as the tests do, unless they have, and returns its folder. A plain `cargo build`

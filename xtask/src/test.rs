@@ -12,8 +12,8 @@ use crate::programs;
 type Step = (&'static str, fn() -> Outcome);
 
 /// A stage's steps need nothing of each other. All compiling is in the first stage, so that it does
-/// not take the cores from tests that have deadlines. The last has the disk to itself, since the
-/// checker times recoveries, and the reproductions' loads make every sync slow.
+/// not take the cores from tests that have deadlines. The last has only light loads, since it times
+/// recoveries and upgrades, and the reproductions' loads make every sync slow.
 const STAGES: [&[Step]; 3] = [
     &[
         ("format", format),
@@ -24,6 +24,7 @@ const STAGES: [&[Step]; 3] = [
         ("nextest", || crate::nextest::install().map(drop)),
         ("build-tests", programs::build_tests),
         ("build-release", programs::build_release),
+        ("build-last-release", programs::build_last_release),
     ],
     &[
         ("core-tests", crate::nextest::core_tests),
@@ -34,7 +35,11 @@ const STAGES: [&[Step]; 3] = [
         ("dependencies", crate::dependencies::check),
         ("reproductions", || reproductions(&[])),
     ],
-    &[("documents", crate::documents::check), ("black-box", black_box)],
+    &[
+        ("documents", crate::documents::check),
+        ("black-box", black_box),
+        ("last-release", last_release),
+    ],
 ];
 
 /// What `--quick` runs: enough to catch most mistakes before a commit.
@@ -49,12 +54,8 @@ const QUICK: [&[Step]; 2] = [
     &[("quick-tests", crate::nextest::quick_tests)],
 ];
 
-/// What `--all` adds. These take too long for every change.
-/// Each has the machine to itself, since one compiles and both have deadlines.
-const SLOW: [&[Step]; 2] = [
-    &[("all-reproductions", || reproductions(&["--all"]))],
-    &[("last-release", || run_script("acceptance/upgrade_last_release"))],
-];
+/// What `--all` adds. It takes too long for every change, and needs the machine to itself.
+const SLOW: [&[Step]; 1] = [&[("all-reproductions", || reproductions(&["--all"]))]];
 
 /// With fewer cores, real clusters that ran side by side would starve each other.
 const CORES_FOR_SIDE_BY_SIDE: usize = 24;
@@ -159,6 +160,11 @@ fn acceptance() -> Outcome {
 /// Real processes under faults, judged by a checker that shares no code with them.
 fn black_box() -> Outcome {
     run_script("checker/test")
+}
+
+/// Running clusters of the last release take an upgrade under load.
+fn last_release() -> Outcome {
+    run_script("acceptance/upgrade_last_release")
 }
 
 /// The known bugs still show, and those that only real processes can show stay fixed.
