@@ -12,7 +12,7 @@ The archive has a Kafka broker's folder, and one cluster at three moments:
 
 From format 16 on, a program cannot pose as another build, so the archive has only `killed`.
 
-Commit cef0337's folders need a migration. Its archive has `killed`, and in `salvaged` what that commit's
+Release 0.1's folders need a migration. Its archive has `killed`, and in `salvaged` what that release's
 `salvage` makes of it.
 """
 

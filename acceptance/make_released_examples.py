@@ -1,6 +1,6 @@
 """Writes the archive of the released examples' data folders that `test_released_examples.py` opens.
 
-    TIDEWATER_PROGRAM=RELEASE/tidewater python make_released_examples.py releases/COMMIT-examples.tar.xz
+    TIDEWATER_PROGRAM=RELEASE/tidewater python make_released_examples.py releases/format-N-examples.tar.xz
 
 `hops` and `cycles` must lie beside that program. Each is killed a few epochs after a checkpoint.
 """

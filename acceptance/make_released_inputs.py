@@ -50,7 +50,7 @@ def answers(client: tidewater.Client, epoch: int) -> Any:
 
 
 def alerts(client: tidewater.Client, epoch: int) -> Any:
-    """Without the column that release b7f5093d lacks."""
+    """Without the column that release 0.3 lacks."""
     return next(client.alerts(epoch)).rings.drop_columns("cleared").to_pylist()
 
 

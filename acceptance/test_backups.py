@@ -452,7 +452,7 @@ def pin_backup_at_a_checkpoint(sites, folder, archive):
 
 
 def test_a_released_checkpoints_own_epoch_can_be_read_before_any_other_is_computed(sites, tmp_path):
-    """Release 63785029 wrote the archive, as `TIDEWATER_PROGRAM` with `PIN_RELEASED=1`."""
+    """Release 0.5 wrote the archive, as `TIDEWATER_PROGRAM` with `PIN_RELEASED=1`."""
     archive = RELEASES / "format-18-backup-at-a-checkpoint.tar.xz"
     if os.environ.get("PIN_RELEASED"):
         pin_backup_at_a_checkpoint(sites, tmp_path / "pinned", archive)

@@ -138,7 +138,7 @@ def test_an_older_file_of_settings_is_not_skipped_in_silence(
 
 
 def test_a_file_of_settings_that_the_last_release_loaded_is_not_applied_again(node: Loader) -> None:
-    """Release 63785029 sent all three rows, and left this bookmark. The flag of account 2 was cleared later."""
+    """Release 0.5 sent all three rows, and left this bookmark. The flag of account 2 was cleared later."""
     node.load(node.write("since.csv", "account,value\n1,true\n"), "--input", "flags")
     cluster = node.client.status()["cluster"]
     record = {"opening": "98fad4550dff", "rows": 3, "cluster": cluster, "batches": 1, "epoch": 0}

@@ -1,4 +1,4 @@
-//! Finds where a connector of commit cef0337 stopped, so that a new progress log can begin there.
+//! Finds where a connector of release 0.1 stopped, so that a new progress log can begin there.
 //!
 //! Its rounds held only offsets, and counted if they lay at the `position` that they named. It sent a round
 //! as several batches, numbered from that position, and only after every earlier round was acknowledged.
@@ -77,9 +77,7 @@ async fn last_round(log: &Partition<'_>) -> Result<OldRound> {
     for offset in log.offsets().await?.rev() {
         let Some(record) = log.record_at(offset).await? else { break };
         let round: OldRound = serde_json::from_slice(&record.value).ok().with_context(|| {
-            format!(
-                "{log} is not from commit cef0337; a later connector goes on under its own --name"
-            )
+            format!("{log} is not from release 0.1; a later connector goes on under its own --name")
         })?;
         if round.position == offset {
             return Ok(round);

@@ -17,7 +17,7 @@ use tidewater_server::{read_log, replace_log};
 
 use self::batch_ids::Producers;
 
-/// Converts the data folders that commit cef0337's `salvage` has written. It is safe to repeat.
+/// Converts the data folders that release 0.1's `salvage` has written. It is safe to repeat.
 #[derive(Parser)]
 #[command(version)]
 struct Arguments {

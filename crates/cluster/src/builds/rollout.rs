@@ -38,7 +38,7 @@ impl Arrival {
     /// `has_workers` says whether this node is a member of any generation.
     pub fn tick(&mut self, cx: &mut Context, has_workers: bool) {
         let (node, ours, builds) = (cx.node(), cx.config.ledger.build, cx.state().builds());
-        // Release b7f5093d may save every epoch soon after its close, so only one epoch is waited for.
+        // Release 0.3 may save every epoch soon after its close, so only one epoch is waited for.
         let next = cx.state().unannounced();
         let awaits_epoch =
             *self.came_before.get_or_insert(next) == next && lacks_epoch_to_match(cx);

@@ -368,7 +368,7 @@ fn a_rollout_that_begins_with_every_epoch_saved_takes_no_second_node_until_it_ha
     }
 }
 
-/// In format 17 a bulk load leaves no epoch to match, as any checkpoint of release b7f5093d can.
+/// In format 17 a bulk load leaves no epoch to match, as any checkpoint of release 0.3 can.
 #[test]
 fn a_rollouts_first_node_is_ready_after_one_epoch_though_that_is_saved_at_once() {
     let world = World::of_format(17, 3, |config| config.checkpoints.every_bytes_per_node = 50);

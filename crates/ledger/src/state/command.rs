@@ -286,6 +286,10 @@ impl Action {
             | Self::Shorten { .. }
             | Self::GiveUpKept(_) => 15,
             Self::SetBookmark(_) | Self::Access(_) => 16,
+            Self::Time(_)
+            | Self::LimitLookahead(_)
+            | Self::MoveTimeLimit(_)
+            | Self::Rearrange(_) => 19,
             #[allow(unreachable_patterns, reason = "there may be no new action")]
             _ => crate::FORMAT,
         }

@@ -1,4 +1,4 @@
-//! Checkpoints that release 63785029 saved of random graphs, under limits so low that they have all that a block can
+//! Checkpoints that release 0.5 saved of random graphs, under limits so low that they have all that a block can
 //! hold. `experiments/released-chains.patch` writes them, and `RINGS_CHAINS` may name a larger file.
 
 use std::collections::BTreeMap;
