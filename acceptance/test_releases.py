@@ -118,14 +118,14 @@ def unpack(tmp_path):
 
         def unpack(moment):
             if moment == "salvaged":
-                extract("cef0337", tmp_path)
+                extract("format-11", tmp_path)
                 for _ in range(2):
                     assert migrate(tmp_path, *PRODUCERS) == ""
                 for path in [*tmp_path.glob("salvaged/node-*"), tmp_path / "killed" / "story.json"]:
                     path.rename(tmp_path / moment / path.name.replace("node", "data"))
             else:
                 release, _, moment = moment.rpartition("/")
-                extract(release or "edfac79", tmp_path)
+                extract(release or "format-15", tmp_path)
                 pass_off(tmp_path / moment)
             cluster = ReleasedCluster(tmp_path / moment)
             stack.callback(cluster.stop)
@@ -257,7 +257,7 @@ def test_a_migration_that_is_refused_changes_nothing(tmp_path):
     def contents():
         return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
 
-    extract("cef0337", tmp_path)
+    extract("format-11", tmp_path)
     before, old = contents(), tmp_path / "killed"
     node = [PROGRAM, "node", "--id", "0", "--config", old / "cluster.toml", "--data", old / "data-0"]
     assert "knows 5 producers, and 4 are named" in migrate(tmp_path, *PRODUCERS[1:])

@@ -13,7 +13,7 @@ use tidewater_server::{Config, DISK_FORMAT, Options, Server, pass_off_as_origina
 use crate::program::{Site, status, wait_until};
 
 const ARCHIVE: &str =
-    concat!(env!("CARGO_MANIFEST_DIR"), "/../../acceptance/releases/edfac79.tar.xz");
+    concat!(env!("CARGO_MANIFEST_DIR"), "/../../acceptance/releases/format-15.tar.xz");
 
 /// Unpacks the cluster, and gives it this site's ports.
 fn unpack(site: &Site, moment: &str) -> Value {
