@@ -47,9 +47,9 @@ budget.
 
 **A conversion can run twice.** All nodes were restarted with the new build, and one came late. The other two converted
 and replayed, and passed the trial. The leader rebalanced the workers 0.6 s later, before any announcement or
-checkpoint, so all was done again. The outage was 20.6 s, of which that was half. We saw this once, and it is [now fixed](bugs/a-conversion-ran-twice.md).
-From the code, the move passed for cheap, since the leader had no costs of the epochs before its restart. One closed
-epoch also counts as no backlog.
+checkpoint, so all was done again. The outage was 20.6 s, of which that was half. We saw this once, and it is
+[now fixed](bugs/a-conversion-ran-twice.md). From the code, the move passed for cheap, since the leader had no costs of
+the epochs before its restart. One closed epoch also counts as no backlog.
 
 Two runs ended early, and their answers until then were right:
 

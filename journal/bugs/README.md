@@ -70,6 +70,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-backup-on-a-bare-mount-point-succeeded](a-backup-on-a-bare-mount-point-succeeded.md) | A backup to a bare mount point succeeded |
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
+| [a-conversion-ran-twice](a-conversion-ran-twice.md) | A conversion ran twice if a node came late to an upgrade |
 | [a-false-leap-lapsed-sightings-for-good](a-false-leap-lapsed-sightings-for-good.md) | A false leap of the clocks lapsed sightings for good |
 | [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
