@@ -27,6 +27,8 @@ pub struct Apply {
     /// What this worker has yet to start on its way: input, and other changes to the sums of pairs.
     pub changes: VecDeque<Change>,
     pub corrections: VecDeque<((u64, u64), i64)>,
+    /// The input that has been passed over while the epoch opened.
+    for_hubs: Vec<Change>,
     /// Whether so much more will come that a repair should wait.
     pub defers_repairs: bool,
     /// It is offered the rows of new accounts, while the epoch's input comes.
@@ -40,8 +42,21 @@ pub struct Apply {
 }
 
 impl Apply {
+    /// Starts some input on its way while the epoch opens, so that it is at the owners when this phase begins. A change
+    /// to a hub waits, since its row would name a home that may be about to go.
+    pub fn dispatch_ahead(&mut self, cx: &Context) -> Vec<Message> {
+        let (hubs, mut out) = (&cx.shard.hubs, Vec::new());
+        let mut changes =
+            Vec::from_iter(self.changes.drain(..cx.limits.step.min(self.changes.len())));
+        let names_a_hub = |it: &mut Change| hubs.home(it.from).or(hubs.home(it.to)).is_some();
+        self.for_hubs.extend(changes.extract_if(.., names_a_hub));
+        route::dispatch(changes, hubs, &mut out);
+        out
+    }
+
     fn dispatch(&mut self, cx: &Context, out: &mut Vec<Message>) {
         let (step, hubs) = (cx.limits.step, &cx.shard.hubs);
+        take(&mut self.for_hubs).into_iter().rev().for_each(|it| self.changes.push_front(it));
         if !self.changes.is_empty() {
             route::dispatch(
                 self.changes.drain(..step.min(self.changes.len())).collect(),

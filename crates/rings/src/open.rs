@@ -139,6 +139,9 @@ impl Phase for Open {
         }
         for group in departures.chunks(PREFETCHED) {
             shard.directory.prefetch(group.iter().map(|it| it.0));
+            shard
+                .directory
+                .prefetch_to_free(group.iter().filter(|it| it.1.is_none()).map(|it| it.0));
             for &(account, home) in group {
                 journal.departure(account, shard.directory.leave(account, home));
             }

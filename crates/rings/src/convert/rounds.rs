@@ -126,8 +126,7 @@ impl Phase for Rounds {
         self.allowance = if round < LAST_LINKS { cx.limits.in_flight.max(1) } else { usize::MAX };
         match round {
             TELL_OWNERS => {
-                cx.history.begin_epoch(cx.epoch, &cx.shard);
-                cx.history.begin_from_nothing();
+                cx.history.begin_from_nothing(cx.epoch, &cx.shard);
             }
             FIRST_LINKS => self.next = 0,
             SEND_DIGESTS => {

@@ -11,15 +11,17 @@ use tidewater_dataflow::Epoch;
 use super::facts::{Kind, Member, Next, Node};
 use super::journal::Journal;
 use super::keys::in_order;
-use super::trees::lower_trees;
+use super::trees::walk_together;
+use crate::change::mix;
+use crate::fetch::prefetch;
 use crate::forest::Tier;
 use crate::ids::Slot;
 use crate::look_up::Ring;
 use crate::map::Map;
 use crate::shard::Shard;
 
-/// So many slots ahead are fetched.
-const AHEAD: usize = 16;
+/// So many slots or nodes are fetched together.
+const TOGETHER: usize = 128;
 /// So many added slots are read at a time.
 const NEW_AT_A_TIME: u32 = 1 << 12;
 
@@ -60,33 +62,45 @@ pub struct Stayers {
 pub struct Comparison<'a, 's> {
     pub shard: &'a Shard<'s>,
     pub(super) journal: &'a Journal,
+    pub(super) changes: Changes,
+}
+
+/// What a comparison begins by finding. It can be kept from step to step.
+pub(super) struct Changes {
     /// The old slots and the nodes that have changed, in ascending order, with what they held. Slots also have what they
     /// hold now.
-    pub(super) slots: Vec<(Slot, Member, Member)>,
-    pub(super) nodes: Vec<(Node, Next)>,
-    old_nodes: Map<u32, Next>,
+    pub slots: Vec<(Slot, Member, Member)>,
+    pub nodes: Vec<(Node, Next)>,
+    old_nodes: OldNodes,
     continues: Map<u32, Option<u64>>,
 }
 
 impl<'a, 's> Comparison<'a, 's> {
     pub fn new(journal: &'a Journal, shard: &'a Shard<'s>) -> Self {
+        assert!(journal.is_sifted(), "the shard has changed in this step");
         let order = in_order(journal.slots.iter().map(|it| it.0));
         let mut slots = Vec::with_capacity(order.len());
-        for (at, &(slot, place)) in order.iter().enumerate() {
-            order.get(at + AHEAD).inspect(|it| shard.forest.graph().prefetch_vertex(it.0));
-            let (old, new) = (journal.slots[place as usize].1, Member::now(shard, slot));
-            slots.extend((old != new).then_some((slot, old, new)));
+        for group in order.chunks(TOGETHER) {
+            group.iter().for_each(|it| shard.forest.graph().prefetch_vertex(it.0));
+            group.iter().for_each(|it| prefetch(&journal.slots, it.1 as usize));
+            for &(slot, place) in group {
+                let (old, new) = (journal.slots[place as usize].1, Member::now(shard, slot));
+                slots.extend((old != new).then_some((slot, old, new)));
+            }
         }
         let order = in_order(journal.nodes.iter().map(|it| it.0.0));
         let mut nodes = Vec::with_capacity(order.len());
-        for (at, &(_, place)) in order.iter().enumerate() {
-            order.get(at + AHEAD).inspect(|it| Node(it.0).prefetch(shard));
-            let (node, old) = journal.nodes[place as usize];
-            nodes.extend((old != Next::now(shard, node)).then_some((node, old)));
+        for group in order.chunks(TOGETHER) {
+            group.iter().for_each(|it| Node(it.0).prefetch(shard));
+            group.iter().for_each(|it| prefetch(&journal.nodes, it.1 as usize));
+            for &(_, place) in group {
+                let (node, old) = journal.nodes[place as usize];
+                nodes.extend((old != Next::now(shard, node)).then_some((node, old)));
+            }
         }
-        let old_nodes = nodes.iter().map(|it| (it.0.0, it.1)).collect();
+        let old_nodes = OldNodes::new(&nodes);
         let continues = journal.giants.iter().copied().collect();
-        Self { shard, journal, slots, nodes, old_nodes, continues }
+        Self { shard, journal, changes: Changes { slots, nodes, old_nodes, continues } }
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -105,7 +119,7 @@ impl<'a, 's> Comparison<'a, 's> {
     /// `(old, new)` for each giant here that continues one of another name.
     pub(super) fn renames(&self) -> impl Iterator<Item = (u64, u64)> {
         let rename = |(&alias, &old): (_, &Option<u64>)| Some((old?, self.shard.giant(alias)?.id));
-        self.continues.iter().filter_map(rename).filter(|it| it.0 != it.1)
+        self.changes.continues.iter().filter_map(rename).filter(|it| it.0 != it.1)
     }
 
     /// Tells of each newcomer, and returns their slots. Unless it is to go `through_added` slots, it tells only of those
@@ -113,35 +127,34 @@ impl<'a, 's> Comparison<'a, 's> {
     pub fn newcomers(&self, through_added: bool, mut each: impl FnMut(Newcomer)) -> FixedBitSet {
         // The hash has a random seed.
         let mut arrivals = foldhash::HashMap::from_iter(self.journal.arrivals.iter().copied());
-        let (mut slots, mut olds, mut outcomes) =
-            (FixedBitSet::new(), Recent::new(), Recent::new());
+        let (mut slots, mut chains, mut group) =
+            (FixedBitSet::new(), Chains::new(self), Vec::new());
         let mut compare = |some: &[(Slot, Member, Member)]| {
             slots.grow(some.last().map_or(0, |it| it.0 as usize + 1));
-            for (at, &(slot, old, new)) in some.iter().enumerate() {
-                if let Some((_, old, new)) = some.get(at + AHEAD) {
-                    self.shard.forest.prefetch_tree(Tier::Lower, old.tree);
-                    self.shard.forest.prefetch_tree(Tier::Lower, new.tree);
+            for some in some.chunks(TOGETHER) {
+                group.clear();
+                group
+                    .extend(some.iter().filter(|it| it.2.is_at_home() && !is_stayer(&it.1, &it.2)));
+                let old_tree =
+                    |old: Member, new: Member| lower(old.tree).filter(|_| old.id == new.id);
+                let trees =
+                    group.iter().map(|&(_, old, new)| [old_tree(old, new), lower(new.tree)]);
+                let ends = chains.follow(trees);
+                for (&(slot, old, new), &[before, now]) in group.iter().zip(ends) {
+                    let old = match old_tree(old, new) {
+                        Some(_) => before.map(|it| it.ring),
+                        None => arrivals.remove(&new.id),
+                    };
+                    slots.insert(slot as usize);
+                    let outcome = match new.tree {
+                        0 => Outcome::alone(new.id),
+                        _ => now.expect("each tree has a ring"),
+                    };
+                    each(Newcomer { slot, account: new.id, tree: new.tree, old, new: outcome });
                 }
-                if !new.is_at_home() || is_stayer(&old, &new) {
-                    continue;
-                }
-                let old = match old.tree {
-                    1.. if old.id == new.id => {
-                        olds.get(old.tree, |it| self.old(Node::new(Kind::Tree, it)).map(|it| it.0))
-                    }
-                    _ => arrivals.remove(&new.id),
-                };
-                slots.insert(slot as usize);
-                let outcome = match new.tree {
-                    0 => Outcome::alone(new.id),
-                    tree => outcomes
-                        .get(tree, |it| self.outcome(Node::new(Kind::Tree, it)))
-                        .expect("each tree has a ring"),
-                };
-                each(Newcomer { slot, account: new.id, tree: new.tree, old, new: outcome });
             }
         };
-        compare(&self.slots);
+        compare(&self.changes.slots);
         let (start, end) = (self.journal.added.start, self.shard.forest.graph().len());
         for first in (start..end).step_by(NEW_AT_A_TIME as usize).take_while(|_| through_added) {
             let new = |slot| (slot, Member::default(), Member::now(self.shard, slot));
@@ -149,29 +162,35 @@ impl<'a, 's> Comparison<'a, 's> {
         }
         let mut others = Vec::from_iter(arrivals);
         others.sort_unstable_by_key(|it| it.0);
-        for (account, old) in others {
-            let slot = self.shard.slot_of(account).unwrap_or(0);
-            let tree = Member::now(self.shard, slot).tree;
-            let new =
-                lower(tree).and_then(|it| self.outcome(it)).unwrap_or(Outcome::alone(account));
-            each(Newcomer { slot, account, tree, old: Some(old), new });
+        for group in others.chunks(TOGETHER) {
+            group.iter().for_each(|it| self.shard.prefetch_slot(it.0));
+            let slots =
+                Vec::from_iter(group.iter().map(|it| self.shard.slot_of(it.0).unwrap_or(0)));
+            slots.iter().for_each(|&it| self.shard.forest.graph().prefetch_vertex(it));
+            let tree = |slot| Member::now(self.shard, slot).tree;
+            let ends = chains.follow(slots.iter().map(|&it| [None, lower(tree(it))]));
+            for ((&(account, old), slot), [_, now]) in group.iter().zip(slots).zip(ends) {
+                let new = now.unwrap_or(Outcome::alone(account));
+                each(Newcomer { slot, account, tree: tree(slot), old: Some(old), new });
+            }
         }
         slots
     }
 
     /// The old alias of each account that was in a giant here, and has left its tree or this worker.
     pub fn leavers(&self) -> impl Iterator<Item = u32> {
-        let (left, mut aliases) =
-            (self.slots.iter().filter(|it| !is_stayer(&it.1, &it.2)), Recent::new());
-        left.filter_map(move |it| {
-            aliases.get(it.1.tree, |it| self.old(Node::new(Kind::Tree, it))?.1)
+        let mut chains = Chains::new(self);
+        self.changes.slots.chunks(TOGETHER).flat_map(move |group| {
+            let left = group.iter().filter(|it| !is_stayer(&it.1, &it.2));
+            let ends = chains.follow(left.map(|it| [lower(it.1.tree), None]));
+            Vec::from_iter(ends.iter().filter_map(|[before, _]| before.as_ref()?.alias))
         })
     }
 
     /// The lower trees whose stayers have another ring or another alias, in ascending order.
     pub fn trees(&self) -> Vec<Stayers> {
         let (mut lower_nodes, mut upper_nodes) = (Vec::new(), Vec::new());
-        for &(node, _) in self.nodes.iter().filter(|it| it.1 != Next::Nothing) {
+        for &(node, _) in self.changes.nodes.iter().filter(|it| it.1 != Next::Nothing) {
             let (tier, tree) = match node.kind() {
                 Kind::Tree => (Tier::Lower, node.index()),
                 Kind::UpperSlot => (Tier::Lower, self.shard.forest.tree_of_upper(node.index())),
@@ -182,9 +201,10 @@ impl<'a, 's> Comparison<'a, 's> {
             let nodes = if tier == Tier::Lower { &mut lower_nodes } else { &mut upper_nodes };
             nodes.extend((tree != 0).then(|| Node::tree(tier, tree)));
         }
-        for upper in self.stayers(upper_nodes) {
-            lower_trees(self.shard, (Tier::Upper, upper.of), |it| lower_nodes.extend(lower(it)));
-        }
+        let uppers = Vec::from_iter(self.stayers(upper_nodes).iter().map(|it| it.of));
+        walk_together(self.shard, Tier::Upper, &uppers, |_, slot, _| {
+            lower_nodes.extend(lower(self.shard.forest.tree_of_upper(slot)));
+        });
         self.stayers(lower_nodes)
     }
 
@@ -206,68 +226,127 @@ impl<'a, 's> Comparison<'a, 's> {
     }
 
     /// The stayers of each of some `nodes` of one kind that had a ring and has one, if they are wanted.
-    fn changed(&self, mut nodes: Vec<Node>, is_wanted: impl Fn(&Stayers) -> bool) -> Vec<Stayers> {
-        nodes.sort_unstable();
-        nodes.dedup();
-        let mut found = Vec::new();
-        for (at, &node) in nodes.iter().enumerate() {
-            nodes.get(at + AHEAD).inspect(|it| it.prefetch(self.shard));
-            let stayers = self.outcome(node).and_then(|new| {
-                self.old(node).map(|(old, old_alias)| Stayers {
-                    of: node.index(),
-                    old,
-                    old_alias,
-                    new,
-                })
-            });
-            found.extend(stayers.filter(&is_wanted));
+    fn changed(&self, nodes: Vec<Node>, is_wanted: impl Fn(&Stayers) -> bool) -> Vec<Stayers> {
+        let mut nodes = in_order(nodes.iter().map(|it| it.0));
+        nodes.dedup_by_key(|it| it.0);
+        let (mut found, mut chains) = (Vec::with_capacity(nodes.len()), Chains::new(self));
+        for group in nodes.chunks(TOGETHER) {
+            let ends = chains.follow(group.iter().map(|it| [Some(Node(it.0)); 2]));
+            for (&(node, _), ends) in group.iter().zip(ends) {
+                let &[Some(old), Some(new)] = ends else { continue };
+                let of = Node(node).index();
+                let stayers = Stayers { of, old: old.ring, old_alias: old.alias, new };
+                found.extend(Some(stayers).filter(&is_wanted));
+            }
         }
         found
     }
-
-    fn outcome(&self, node: Node) -> Option<Outcome> {
-        let (ring, alias) = follow(node, |it| Next::now(self.shard, it))?;
-        let continues = |alias| self.continues.get(&alias).copied().unwrap_or(Some(ring.id));
-        Some(Outcome { ring, alias, continues: alias.and_then(continues) })
-    }
-
-    fn old(&self, node: Node) -> Option<(Ring, Option<u32>)> {
-        follow(node, |it| {
-            let changed = self.journal.has_node(it).then(|| self.old_nodes.get(&it.0)).flatten();
-            changed.copied().unwrap_or_else(|| Next::now(self.shard, it))
-        })
-    }
 }
 
-/// What was last found for some trees, since most accounts come and go in groups, or join a few large trees.
-struct Recent<V>([(u32, Option<V>); 256]);
+/// Where the nodes that have changed led, in a table whose entries can be fetched ahead. It has unused ones, of node 0.
+struct OldNodes(Vec<(Node, [u32; 4])>);
 
-impl<V: Copy> Recent<V> {
-    fn new() -> Self {
-        Self([(0, None); 256])
+impl OldNodes {
+    fn new(nodes: &[(Node, Next)]) -> Self {
+        let mut table = Self(vec![(Node(0), [0; 4]); 2 * nodes.len() + 1]);
+        for group in nodes.chunks(TOGETHER) {
+            group.iter().for_each(|it| table.prefetch(it.0));
+            for &(node, next) in group {
+                let at = table.find(node);
+                table.0[at] = (node, bytemuck::cast(next.encode()));
+            }
+        }
+        table
     }
 
     #[inline]
-    fn get(&mut self, tree: u32, find: impl FnOnce(u32) -> Option<V>) -> Option<V> {
-        let entry = &mut self.0[usize::from(tree as u8)];
-        if entry.0 != tree {
-            *entry = (tree, find(tree));
+    fn start(&self, node: Node) -> usize {
+        ((mix(node.0.into()) >> 32) as usize * self.0.len()) >> 32
+    }
+
+    #[inline]
+    fn prefetch(&self, node: Node) {
+        prefetch(&self.0, self.start(node));
+        prefetch(&self.0, self.start(node) + 2);
+    }
+
+    #[inline]
+    fn find(&self, node: Node) -> usize {
+        let mut at = self.start(node);
+        while ![Node(0), node].contains(&self.0[at].0) {
+            at = if at + 1 == self.0.len() { 0 } else { at + 1 };
         }
-        entry.1
+        at
+    }
+
+    #[inline]
+    fn get(&self, node: Node) -> Option<Next> {
+        let (found, next) = self.0[self.find(node)];
+        (found == node).then(|| Next::decode(bytemuck::cast(next)))
     }
 }
 
-/// The ring that a node leads to, and its alias if it is a giant.
-#[inline]
-fn follow(mut node: Node, next: impl Fn(Node) -> Next) -> Option<(Ring, Option<u32>)> {
-    loop {
-        match next(node) {
-            Next::Nothing => return None,
-            Next::Node(next) => node = next,
-            Next::Ring(ring) => {
-                return Some((ring, (node.kind() == Kind::Alias).then(|| node.index())));
-            }
+/// Follows many chains side by side, so that their cache misses overlap.
+struct Chains<'c, 'a, 's> {
+    comparison: &'c Comparison<'a, 's>,
+    /// Each is `[before, now]`. Nothing is said to continue a ring of before.
+    ends: Vec<[Option<Outcome>; 2]>,
+    /// Where the unfinished ones are, after their places among all those ends.
+    unfinished: Vec<(usize, Node)>,
+    /// The last alias that was read now, since most chains that reach any reach the same.
+    giant: Option<Outcome>,
+}
+
+impl<'c, 'a, 's> Chains<'c, 'a, 's> {
+    fn new(comparison: &'c Comparison<'a, 's>) -> Self {
+        Self { comparison, ends: Vec::new(), unfinished: Vec::new(), giant: None }
+    }
+
+    /// For each pair, the ring that the first led to when the epoch began, and the ring that the second leads to now.
+    fn follow(
+        &mut self,
+        pairs: impl Iterator<Item = [Option<Node>; 2]>,
+    ) -> &[[Option<Outcome>; 2]] {
+        let Self { comparison, ends, unfinished, giant } = self;
+        let shard = comparison.shard;
+        ends.clear();
+        for [before, now] in pairs {
+            unfinished.extend(before.map(|it| (2 * ends.len(), it)));
+            unfinished.extend(now.map(|it| (2 * ends.len() + 1, it)));
+            ends.push([None; 2]);
         }
+        while !unfinished.is_empty() {
+            unfinished.iter().for_each(|it| it.1.prefetch(shard));
+            let before = unfinished.iter().filter(|it| it.0 % 2 == 0);
+            before.for_each(|it| comparison.changes.old_nodes.prefetch(it.1));
+            unfinished.retain_mut(|&mut (place, ref mut node)| {
+                let (end, is_now) = (&mut ends.as_flattened_mut()[place], place % 2 == 1);
+                let alias = (node.kind() == Kind::Alias).then(|| node.index());
+                if is_now && alias.is_some() && giant.is_some_and(|it| it.alias == alias) {
+                    *end = *giant;
+                    return false;
+                }
+                let noted = if is_now { None } else { comparison.changes.old_nodes.get(*node) };
+                match noted.unwrap_or_else(|| Next::now(shard, *node)) {
+                    Next::Nothing => {}
+                    Next::Node(next) => {
+                        *node = next;
+                        return true;
+                    }
+                    Next::Ring(ring) => {
+                        *end = Some(Outcome { ring, alias, continues: None });
+                        if let Some(it) = alias.filter(|_| is_now) {
+                            let told = comparison.changes.continues.get(&it).copied();
+                            let continues = told.unwrap_or(Some(ring.id));
+                            *giant = Some(Outcome { ring, alias, continues });
+                            *end = *giant;
+                        }
+                    }
+                }
+                false
+            });
+        }
+        ends
     }
 }
 
@@ -281,5 +360,12 @@ fn lower(tree: u32) -> Option<Node> {
 
 /// The alias of a lower tree, if it is part of a giant.
 pub fn alias_of(shard: &Shard, tree: u32) -> Option<u32> {
-    follow(lower(tree)?, |it| Next::now(shard, it))?.1
+    let mut node = lower(tree)?;
+    loop {
+        match Next::now(shard, node) {
+            Next::Nothing => return None,
+            Next::Node(next) => node = next,
+            Next::Ring(_) => return (node.kind() == Kind::Alias).then(|| node.index()),
+        }
+    }
 }

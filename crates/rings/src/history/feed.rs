@@ -3,12 +3,16 @@
 //! Newcomers that change ring are listed, which costs less than their journal does. So are stayers, up to an allowance.
 //! Beyond that the feed names only their trees, and of a load only its slots. Those rows are made when they are read.
 
+use fixedbitset::FixedBitSet;
+
 use super::comparison::{Comparison, Stayers};
 use super::feed_rows::FeedRows;
 use super::table::Table;
 use super::trees::{each_stayer, lower_trees, trees_in_giants};
 use crate::change::mix;
+use crate::fetch::GROUP;
 use crate::forest::Tier;
+use crate::ids::Slot;
 use crate::look_up::Feed;
 
 /// Each change adds as much to the allowance as so many slots, so that a busy epoch's usual rows are listed.
@@ -18,29 +22,47 @@ const LOADED_ONE_IN: u32 = 4;
 /// So many rings are remembered while rows are listed. Any other is stored again.
 const RECENT: usize = 1 << 10;
 
-impl FeedRows {
+/// A feed that is being written, in three steps, the first of which makes this.
+pub(super) struct Draft {
+    /// The lower trees whose stayers move, each with its ring: those that are to be listed, and the rest in order.
+    walked: Vec<(u32, u64)>,
+    unlisted: Vec<(u32, u64)>,
+    loaded: Option<Slot>,
+    listing: Listing,
+    newcomers: FixedBitSet,
+}
+
+impl Draft {
     pub fn new(comparison: &Comparison, listed_one_in: u64) -> Self {
         let shard = comparison.shard;
         let changes = SLOTS_A_CHANGE * comparison.journal.links.len() as u64;
         let mut allowance = (u64::from(shard.forest.graph().len()) + changes) / listed_one_in;
         let (mut walked, mut unlisted) = (Vec::new(), Vec::new());
-        for (tree, ring) in trees_that_move(comparison) {
-            match allowance.checked_sub(shard.forest.tree(Tier::Lower, tree).size.into()) {
-                Some(left) => (allowance, _) = (left, walked.push((tree, ring))),
-                None => unlisted.push((tree, ring)),
+        for group in trees_that_move(comparison).chunks(GROUP) {
+            group.iter().for_each(|it| shard.forest.prefetch_tree(Tier::Lower, it.0));
+            for &(number, ring) in group {
+                let tree = shard.forest.tree(Tier::Lower, number);
+                match allowance.checked_sub(tree.size.into()) {
+                    _ if tree.accounts == 0 => {}
+                    Some(left) => (allowance, _) = (left, walked.push((number, ring))),
+                    None => unlisted.push((number, ring)),
+                }
             }
         }
         unlisted.sort_unstable();
-
         let (first_added, end) = (comparison.journal.added.start, shard.forest.graph().len());
-        let is_load = end.saturating_sub(first_added) > end / LOADED_ONE_IN;
-        let is_loaded = |slot| is_load && slot >= first_added;
+        let loaded = (end.saturating_sub(first_added) > end / LOADED_ONE_IN).then_some(first_added);
+        let (listing, newcomers) = Default::default();
+        Self { walked, unlisted, loaded, listing, newcomers }
+    }
 
-        let mut listing = Listing::default();
-        let newcomers = comparison.newcomers(!is_load, |it| {
+    pub fn list_newcomers(&mut self, comparison: &Comparison) {
+        let Self { unlisted, loaded, listing, .. } = self;
+        listing.listed.reserve(comparison.changes.slots.len());
+        self.newcomers = comparison.newcomers(loaded.is_none(), |it| {
             let is_its_own = it.account == it.new.ring.id;
             let is_unlisted = || {
-                is_loaded(it.slot) && !is_its_own
+                loaded.is_some_and(|first| it.slot >= first) && !is_its_own
                     || unlisted.binary_search_by_key(&it.tree, |it| it.0).is_ok()
             };
             if !(is_its_own && it.old.is_none()
@@ -50,16 +72,28 @@ impl FeedRows {
                 listing.add(it.account, it.new.ring.id);
             }
         });
+    }
+
+    pub fn finish(self, comparison: &Comparison) -> FeedRows {
+        let Self { walked, unlisted, loaded, mut listing, newcomers } = self;
         let (trees, rings): (Vec<_>, Vec<_>) = walked.into_iter().unzip();
-        each_stayer(shard, &trees, &newcomers, |place, slot, account| {
-            if !is_loaded(slot) {
+        each_stayer(comparison.shard, &trees, &newcomers, |place, slot, account| {
+            if loaded.is_none_or(|first| slot < first) {
                 listing.add(account, rings[place]);
             }
         });
         let mut renames = Vec::from_iter(comparison.renames());
         renames.sort_unstable();
         renames.dedup();
-        Self { unlisted, loaded: is_load.then_some(first_added), ..listing.finish(renames) }
+        FeedRows { unlisted, loaded, ..listing.finish(renames) }
+    }
+}
+
+impl FeedRows {
+    pub fn new(comparison: &Comparison, listed_one_in: u64) -> Self {
+        let mut draft = Draft::new(comparison, listed_one_in);
+        draft.list_newcomers(comparison);
+        draft.finish(comparison)
     }
 
     pub fn of(Feed { renames, moves }: Feed) -> Self {
@@ -129,7 +163,7 @@ impl Listing {
     }
 }
 
-/// The lower trees whose stayers the feed must move, each with its ring.
+/// The lower trees whose stayers the feed must move, if they have any, each with its ring.
 fn trees_that_move(comparison: &Comparison) -> Vec<(u32, u64)> {
     let moves = |it: &Stayers| !comparison.stays(Some(it.old), &it.new);
     let (shard, mut trees) = (comparison.shard, comparison.trees());
@@ -142,6 +176,5 @@ fn trees_that_move(comparison: &Comparison) -> Vec<(u32, u64)> {
         }
         trees.extend(comparison.with_same_alias(in_giants.into_iter()));
     }
-    let trees = trees.into_iter().filter(|it| shard.forest.tree(Tier::Lower, it.of).accounts > 0);
-    trees.map(|it| (it.of, it.new.ring.id)).collect()
+    trees.iter().map(|it| (it.of, it.new.ring.id)).collect()
 }

@@ -1,7 +1,7 @@
 //! What the epoch at work has overwritten in one shard so far.
 //!
-//! It is written with every change, so it only tests a bit and appends. Nothing is sorted or packed before the epoch
-//! is over.
+//! It is written with every change, so it only appends. Repeats are *sifted* out many at a time, so that the cache misses
+//! overlap, and always before the lock is given up. Nothing is sorted or packed before the epoch is over.
 
 use std::io::{Read, Result, Write};
 use std::ops::Range;
@@ -13,6 +13,7 @@ use tidewater_dataflow::Epoch;
 
 use super::facts::{Kind, Member, Next, Node};
 use super::feed_rows::FeedRows;
+use super::keys::prefetch_bit;
 use super::table::{Table, fold_sign, unfold_sign};
 use crate::forest::{self, Tier, Tree};
 use crate::graph::Vertex;
@@ -20,6 +21,9 @@ use crate::ids::{Home, Slot};
 use crate::look_up::Ring;
 use crate::shard::{self, Shard};
 use crate::top::Verdict;
+
+/// So many entries are sifted together.
+const SIFTED: usize = 128;
 
 #[derive(Clone, Default)]
 pub struct Journal {
@@ -37,6 +41,8 @@ pub struct Journal {
     pub(super) nodes: Vec<(Node, Next)>,
     /// Which those are: first the slots, and then the nodes of each kind.
     noted: [FixedBitSet; Node::KINDS as usize],
+    /// How many of those slots and nodes have been sifted.
+    sifted: (usize, usize),
     pub(super) links: Vec<LinkChange>,
     /// As their owner: the accounts that have left a home, oldest first.
     pub(super) departures: Vec<(u64, Home)>,
@@ -70,8 +76,9 @@ impl Journal {
             log.shrink_to(room);
             log
         }
-        self.slots.iter().for_each(|it| self.noted[0].remove(it.0 as usize));
-        self.nodes.iter().for_each(|it| self.noted[it.0.kind() as usize].remove(it.0.index() as _));
+        if !(self.slots.is_empty() && self.nodes.is_empty()) {
+            self.noted.iter_mut().for_each(FixedBitSet::clear);
+        }
         let first_added = shard.forest.graph().len().max(1);
         Self {
             epoch,
@@ -116,22 +123,47 @@ impl Journal {
         self.noted[node.kind() as usize].contains(node.index() as usize)
     }
 
-    /// Whether it has yet to note that slot or node. It is then taken to have done so.
-    #[inline]
-    fn is_news(&mut self, kind: usize, index: u32) -> bool {
-        let (noted, index) = (&mut self.noted[kind], index as usize);
-        if self.has_a_past && index >= noted.len() {
-            noted.grow(index + index / 8 + 1);
-        }
-        self.has_a_past && !noted.put(index)
+    pub(super) fn is_sifted(&self) -> bool {
+        self.sifted == (self.slots.len(), self.nodes.len())
+    }
+
+    /// Drops each new entry that is not the first of its slot or node.
+    #[inline(never)]
+    pub(super) fn sift(&mut self) {
+        let Self { slots, nodes, noted, sifted, .. } = self;
+        sift(slots, &mut sifted.0, noted, |slot| (0, slot));
+        sift(nodes, &mut sifted.1, noted, |node| (node.0 % Node::KINDS, node.index()));
     }
 
     #[inline]
     fn note(&mut self, node: Node, before: impl FnOnce() -> Next) {
-        if self.is_news((node.0 % Node::KINDS) as usize, node.index()) {
+        if self.has_a_past {
             self.nodes.push((node, before()));
+            (self.nodes.len() - self.sifted.1 >= SIFTED).then(|| self.sift());
         }
     }
+}
+
+/// `bit` says which of the `noted` sets has a key, and where.
+fn sift<K: Copy, V: Copy>(
+    entries: &mut Vec<(K, V)>,
+    sifted: &mut usize,
+    noted: &mut [FixedBitSet],
+    bit: impl Fn(K) -> (u32, u32),
+) {
+    for (set, index) in entries[*sifted..].iter().map(|it| bit(it.0)) {
+        prefetch_bit(&noted[set as usize], index);
+    }
+    for at in *sifted..entries.len() {
+        let (set, index) = bit(entries[at].0);
+        let (set, index) = (&mut noted[set as usize], index as usize);
+        if index >= set.len() {
+            set.grow(index + index / 8 + 1);
+        }
+        entries[*sifted] = entries[at];
+        *sifted += usize::from(!set.put(index));
+    }
+    entries.truncate(*sifted);
 }
 
 impl forest::Witness for Journal {
@@ -141,8 +173,9 @@ impl forest::Witness for Journal {
             self.note(Node::new(Kind::UpperSlot, slot), || Next::of_upper_slot(before));
         } else if slot >= self.added.start {
             self.added.end = self.added.end.max(slot + 1);
-        } else if self.is_news(0, slot) {
+        } else if self.has_a_past {
             self.slots.push((slot, Member::of(before)));
+            (self.slots.len() - self.sifted.0 >= SIFTED).then(|| self.sift());
         }
     }
 
@@ -239,12 +272,12 @@ impl BorshDeserialize for Journal {
             ..Self::default()
         };
         for [slot, id, tree, role] in slots.rows() {
-            journal.is_news(0, slot as Slot);
             journal.slots.push((slot as Slot, Member { id, tree: tree as u32, role: role as u32 }));
         }
         for [node, next @ ..] in nodes.rows() {
             journal.note(Node(node as u32), || Next::decode(next));
         }
+        journal.sift();
         Ok(journal)
     }
 }

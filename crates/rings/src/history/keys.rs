@@ -3,18 +3,43 @@
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use fixedbitset::FixedBitSet;
 
 use super::table::Table;
+use crate::fetch::prefetch;
 
 /// Any odd number with well-mixed bits.
 const SCATTER: u64 = 0x9E37_79B9_7F4A_7C15;
 
+/// Many keys are sorted by so many bits at a time.
+const DIGIT: usize = 12;
+
 /// Each key with its place, in ascending order of the keys.
 pub fn in_order(keys: impl Iterator<Item = u32>) -> Vec<(u32, u32)> {
-    // Words sort quicker than pairs do.
-    let mut words = Vec::from_iter(keys.zip(0..).map(|(key, place)| u64::from(key) << 32 | place));
-    words.sort_unstable();
-    words.into_iter().map(|it| ((it >> 32) as u32, it as u32)).collect()
+    let mut pairs = Vec::from_iter(keys.zip(0..));
+    if pairs.len() < 1 << DIGIT >> 2 {
+        pairs.sort_unstable();
+        return pairs;
+    }
+    let (ones, mut sorted) = (pairs.iter().fold(1, |ones, it| ones | it.0), pairs.clone());
+    for shift in (0..=ones.ilog2()).step_by(DIGIT) {
+        let digit = |key: u32| (key >> shift) as usize % (1 << DIGIT);
+        let (mut starts, mut sum) = ([0u32; 1 << DIGIT], 0);
+        pairs.iter().for_each(|it| starts[digit(it.0)] += 1);
+        starts.iter_mut().for_each(|it| sum += std::mem::replace(it, sum));
+        for &pair in &pairs {
+            let start = &mut starts[digit(pair.0)];
+            sorted[*start as usize] = pair;
+            *start += 1;
+        }
+        std::mem::swap(&mut pairs, &mut sorted);
+    }
+    pairs
+}
+
+#[inline]
+pub fn prefetch_bit(set: &FixedBitSet, bit: u32) {
+    prefetch(set.as_slice(), (bit / usize::BITS) as usize);
 }
 
 /// A set that may also claim a few numbers that are not in it.

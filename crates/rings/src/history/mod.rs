@@ -6,7 +6,7 @@
 //! | To see | Read |
 //! |---|---|
 //! | What is remembered of slots, trees and verdicts | `facts` |
-//! | How an epoch is recorded, and then sealed and kept | `journal`, `sealed`, `archive`, `table` |
+//! | How an epoch is recorded, and then sealed and kept | `journal`, `sealing`, `sealed`, `archive`, `table` |
 //! | Which accounts an epoch has given another ring | `comparison`, `trees`, `feed` |
 //! | One worker as of an epoch | `past`, `past_links`, `keys` |
 //! | What workers are asked, and how their answers are put together | `answers`, and the other files |
@@ -27,6 +27,7 @@ pub mod past_links;
 pub mod paths;
 pub mod questions;
 mod sealed;
+mod sealing;
 pub mod smallest;
 mod table;
 pub mod trees;
@@ -34,6 +35,7 @@ pub mod whole;
 
 pub use archive::{History, SavedHistory};
 pub use journal::Journal;
+pub use sealing::Sealing;
 use tidewater_dataflow::Scope;
 
 use crate::shard::SavedShard;

@@ -5,7 +5,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use fixedbitset::FixedBitSet;
 
-use super::comparison::Comparison;
+use super::comparison::{Changes, Comparison};
 use super::facts::{Member, Next};
 use super::journal::Journal;
 use super::keys::Keys;
@@ -40,7 +40,7 @@ pub struct Overwritten(Option<[FixedBitSet; 3]>);
 
 impl OldFacts {
     pub fn new(comparison: &Comparison) -> Option<Self> {
-        let Comparison { slots, nodes, journal, shard, .. } = comparison;
+        let Comparison { changes: Changes { slots, nodes, .. }, journal, shard } = comparison;
         let count = journal.added.start;
         if slots.is_empty() && nodes.is_empty() && count >= shard.forest.graph().len() {
             return None;
@@ -84,7 +84,8 @@ impl OldFacts {
         fn prune<const N: usize>(table: &Table<N>, earlier: &mut FixedBitSet) -> Table<N> {
             earlier
                 .grow(table.len().checked_sub(1).map_or(0, |last| table.get(last, 0) as usize + 1));
-            let rows = Vec::from_iter(table.rows().filter(|row| !earlier.put(row[0] as usize)));
+            let is_first = |&row: &usize| !earlier.put(table.get(row, 0) as usize);
+            let rows = Vec::from_iter((0..table.len()).filter(is_first).map(|it| table.row(it)));
             Table::new(rows.iter().copied())
         }
         let (gives_the_count, earlier) = (earlier.0.is_none(), earlier.0.get_or_insert_default());
