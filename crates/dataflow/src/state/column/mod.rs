@@ -73,7 +73,7 @@ impl<T: Pod> Column<T> {
 
 impl<T: Pod> Cells<'_, T> {
     /// One element, to change.
-    #[inline]
+    #[inline(always)]
     pub fn at_mut(&mut self, index: u32) -> &mut T {
         let Contents { array, open, .. } = &mut *self.0;
         let element = &mut array[index as usize];
@@ -107,11 +107,14 @@ impl<T: Pod> Cells<'_, T> {
         first
     }
 
-    /// Starts to fetch an element, which need not exist, and the bit that a write to it tests.
-    #[inline]
+    /// Starts to fetch all of an element, which need not exist.
+    #[inline(always)]
     pub fn prefetch_to_write(&self, index: u32) {
-        branches::prefetch_read_data::<T, 0>(self.as_ptr().wrapping_add(index as usize));
-        self.0.open.prefetch(index);
+        let first = self.as_ptr().wrapping_add(index as usize).cast::<u8>();
+        branches::prefetch_read_data::<u8, 0>(first);
+        if !size_of::<T>().is_power_of_two() {
+            branches::prefetch_read_data::<u8, 0>(first.wrapping_add(size_of::<T>() - 1));
+        }
     }
 
     /// A number that is 0 at first, and changes whenever the engine has restored the column or rolled it

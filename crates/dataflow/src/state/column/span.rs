@@ -1,7 +1,7 @@
 //! What has changed in a column from one cut to the next, or to the present.
 //!
-//! The invariant: an element that the column had at the cut is as it was then unless its bit is set. If
-//! there is a log, it has the old value of each such element, once.
+//! The invariant, while the column is not locked: an element that it had at the cut is as it was then unless its bit
+//! is set. If there is a log, it has the old value of each such element, once.
 
 use bytemuck::Pod;
 use tidewater_progress::{Epoch, SegmentSet};
@@ -10,7 +10,7 @@ use super::array::Array;
 use super::log::Log;
 use super::pages::segment_of;
 
-/// So many old values go to the log together.
+/// So many writes are filed together, so that the waits for their bits and their logs overlap.
 const RECENT: usize = 64;
 
 pub(super) struct Span<T: Pod> {
@@ -22,9 +22,8 @@ pub(super) struct Span<T: Pod> {
     /// By segment, so that a save finds the part that it needs. It is empty if there is no log.
     log: Vec<Log<Old<T>>>,
     logged: usize,
-    /// While the column is locked, the first `unfiled` of these have yet to go to the log.
+    /// While the column is locked, what its latest writes have replaced.
     recent: Vec<Old<T>>,
-    unfiled: usize,
 }
 
 #[derive(Clone, Copy)]
@@ -36,47 +35,48 @@ pub(super) struct Old<T: Pod> {
 
 impl<T: Pod> Span<T> {
     pub fn new(since: Option<Epoch>, len: usize) -> Self {
-        let (log, logged, recent, unfiled) = Default::default();
-        let mut span = Self { since, len, bits: Array::zeros(0), log, logged, recent, unfiled };
+        let (log, logged, recent) = Default::default();
+        let mut span = Self { since, len, bits: Array::zeros(0), log, logged, recent };
         if since.is_some() && len > 0 {
             span.log.resize_with(SegmentSet::COUNT, Log::new);
-            span.recent.resize(RECENT, Old { index: 0, value: T::zeroed() });
             span.bits.grow_to(len.div_ceil(64));
-            if !len.is_multiple_of(64) {
-                span.bits[len / 64] = u64::MAX << (len % 64);
-            }
         }
         span
     }
 
-    /// No branch asks whether it is the element's first change, since the processor could not foresee that.
-    #[inline]
-    pub fn before_change(&mut self, index: u32, &value: &T) {
-        let Some(word) = self.bits.get_mut(index as usize / 64) else { return };
-        let is_first = !*word >> (index % 64) & 1;
-        *word |= 1 << (index % 64);
-        self.recent[self.unfiled] = Old { index, value };
-        self.unfiled += is_first as usize;
-        if self.unfiled == RECENT {
-            self.file();
+    #[inline(always)]
+    pub fn before_change(&mut self, index: u32, value: &T) {
+        if self.since.is_some() && (index as usize) < self.len {
+            self.recent.push(Old { index, value: *value });
+            if self.recent.len() == RECENT {
+                self.file();
+            }
         }
     }
 
     /// Must come before the column is unlocked.
     #[inline(never)]
     pub fn file(&mut self) {
-        let recent = &self.recent[..std::mem::take(&mut self.unfiled)];
+        let (recent, bits) = (&mut self.recent[..], &mut self.bits[..]);
+        for old in &*recent {
+            branches::prefetch_read_data::<u64, 0>(&bits[old.index as usize / 64]);
+        }
+        // No branch asks whether it is an element's first change, since the processor could not foresee that.
+        let mut firsts = 0;
+        for at in 0..recent.len() {
+            let old = recent[at];
+            let (word, bit) = (&mut bits[old.index as usize / 64], old.index % 64);
+            recent[firsts] = old;
+            firsts += (!*word >> bit & 1) as usize;
+            *word |= 1 << bit;
+        }
         if !self.log.is_empty() {
-            recent.iter().for_each(|&old| self.log[segment_of(old.index as usize)].push(old));
-            self.logged += recent.len();
+            let firsts = recent[..firsts].iter().map(|old| (segment_of(old.index as usize), old));
+            firsts.clone().for_each(|(segment, _)| self.log[segment].prefetch_end());
+            self.logged += firsts.len();
+            firsts.for_each(|(segment, &old)| self.log[segment].push(old));
         }
-    }
-
-    #[inline]
-    pub fn prefetch(&self, index: u32) {
-        if let Some(word) = self.bits.get(index as usize / 64) {
-            branches::prefetch_read_data::<u64, 0>(word);
-        }
+        self.recent.clear();
     }
 
     /// Which of the 64 elements from `64 * word` on may have changed, or are new.
