@@ -30,3 +30,22 @@ pub fn ahead<T>(queue: &[T], at: usize, by: usize) -> &[T] {
     let (start, end) = (if at == 0 { 0 } else { at + by * STRIDE }, at + (by + 1) * STRIDE);
     queue.get(start..end.min(queue.len())).unwrap_or_default()
 }
+
+/// So many entries of a queue are fetched together. A fetch that stands alone takes twenty times as long.
+pub const BURST: usize = 64;
+
+/// How much of a queue has been fetched. The queue may grow while it is worked through.
+#[derive(Clone, Copy, Default)]
+pub struct Fetched(usize);
+
+impl Fetched {
+    /// The entries to fetch before the one `at`, if that has not been fetched. A queue's first never has.
+    #[inline(always)]
+    pub fn next<'q, T>(&mut self, queue: &'q [T], at: usize) -> Option<&'q [T]> {
+        if at != 0 && at < self.0 {
+            return None;
+        }
+        self.0 = queue.len().min(at + BURST);
+        queue.get(at..self.0)
+    }
+}

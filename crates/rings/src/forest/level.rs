@@ -13,7 +13,7 @@ use super::least::{LARGE, Smallest};
 use super::tree::{Bounds, Totals, Tree};
 use super::witness::{Tier, Witness};
 use crate::change::mix;
-use crate::fetch::{prefetch, push_if};
+use crate::fetch::{BURST, prefetch, push_if};
 use crate::graph::{Graph, SavedGraph, Vertex};
 
 /// A tree with one in so many of all vertices is found sooner by a scan than by a walk.
@@ -67,6 +67,8 @@ pub struct Work {
     pub moved: Vec<u32>,
     free_trees: Vec<u32>,
     smallest: Smallest,
+    /// The small trees that have lost their smallest id, and wait to be searched together.
+    stale: Vec<u32>,
     members: Vec<u32>,
 }
 
@@ -130,18 +132,17 @@ impl Level<'_> {
         &self.trees[tree as usize]
     }
 
+    /// Fetches what these vertices add to their trees, unless that follows from their ids.
     #[inline]
-    pub fn prefetch_vertex(&self, slot: u32) {
-        self.graph.prefetch_vertex(slot);
+    pub fn prefetch_weights(&self, slots: impl Iterator<Item = u32>) {
         if !self.weights.is_empty() {
-            prefetch(&self.weights, slot as usize);
+            slots.for_each(|it| prefetch(&self.weights, it as usize));
         }
     }
 
     #[inline]
     pub fn prefetch_tree(&self, tree: u32) {
         self.trees.prefetch_to_write(tree);
-        prefetch(&self.trees, tree as usize + 1);
     }
 
     #[inline]
@@ -281,6 +282,9 @@ impl Level<'_> {
     }
 
     /// Frees a touched tree if it is empty, or else makes sure of its smallest id. Returns the cost.
+    ///
+    /// The search of a small tree waits for [`Self::search_small_trees`].
+    #[inline]
     pub fn settle(&mut self, tree: u32) -> usize {
         let it = *self.tree(tree);
         if it.size == 0 {
@@ -288,37 +292,53 @@ impl Level<'_> {
             if it.is(Tree::HAS_SMALLEST) {
                 self.work.smallest.forget(tree);
             }
-        } else if it.size >= LARGE && !it.is(Tree::HAS_SMALLEST) {
+        } else if it.is(Tree::HAS_SMALLEST) {
+            if it.is(Tree::STALE) {
+                let Some(least) = self.work.smallest.least(tree, &self.graph) else {
+                    return self.search_least(tree);
+                };
+                self.trees.at_mut(tree).least = least;
+            }
+        } else if it.size >= if it.is(Tree::STALE) { LARGE / 16 } else { LARGE } {
             return self.search_least(tree);
         } else if it.is(Tree::STALE) {
-            let kept =
-                it.is(Tree::HAS_SMALLEST).then(|| self.work.smallest.least(tree, &self.graph));
-            let Some(least) = kept.flatten() else { return self.search_least(tree) };
-            self.trees.at_mut(tree).least = least;
+            self.trees.at_mut(tree).least = u64::MAX;
+            self.work.stale.push(tree);
+            if self.work.stale.len() == BURST {
+                self.search_small_trees();
+            }
+            return it.size as usize;
         }
         1
     }
 
-    fn search_least(&mut self, tree: u32) -> usize {
-        let (mut members, size) = (std::mem::take(&mut self.work.members), self.tree(tree).size);
-        if size as usize * SCANNED_ONE_IN < self.graph.vertices().len() {
-            self.walk(tree, &mut members);
-        } else {
-            let all = (0..).zip(self.graph.vertices());
-            members.extend(all.filter(|it| it.1.tree == tree).map(|it| it.0));
+    pub fn search_small_trees(&mut self) {
+        let mut members = std::mem::take(&mut self.work.members);
+        self.walk_all(&self.work.stale, &mut members, |_| {});
+        self.work.stale.clear();
+        for it in members.drain(..).map(|it| self.graph.at(it)) {
+            let tree = self.trees.at_mut(it.tree);
+            tree.least = tree.least.min(it.least());
         }
-        let least = members.iter().map(|&it| self.graph.at(it).least()).min();
-        let it = self.trees.at_mut(tree);
-        it.least = least.expect("the tree has vertices");
-        if size >= LARGE / 16 || it.is(Tree::HAS_SMALLEST) {
-            it.flags |= Tree::HAS_SMALLEST;
-            let ids = members.iter().map(|&it| Reverse((self.graph.at(it).least(), it)));
-            self.work.smallest.keep(tree, ids.collect());
-        }
-        members.clear();
-        members.shrink_to(ROOM);
         self.work.members = members;
-        size as usize
+    }
+
+    /// Finds a large tree's smallest ids, and keeps them from now on.
+    fn search_least(&mut self, tree: u32) -> usize {
+        let (graph, size) = (&self.graph, self.tree(tree).size as usize);
+        let mut ids = Vec::with_capacity(size);
+        let mut note = |slot| ids.push(Reverse((graph.at(slot).least(), slot)));
+        if size * SCANNED_ONE_IN < graph.vertices().len() {
+            let members = &mut Vec::with_capacity(size + 1);
+            self.walk_all(&[tree], members, |some| some.iter().copied().for_each(&mut note));
+        } else {
+            (0..).zip(graph.vertices()).filter(|it| it.1.tree == tree).for_each(|it| note(it.0));
+        }
+        let it = self.trees.at_mut(tree);
+        it.least = ids.iter().map(|it| it.0.0).min().expect("the tree has vertices");
+        it.flags |= Tree::HAS_SMALLEST;
+        self.work.smallest.keep(tree, ids);
+        size
     }
 
     /// Counts the touched tree with this index in the digest again.
@@ -344,19 +364,39 @@ impl Level<'_> {
         work.bridges.shrink_to(ROOM);
     }
 
-    /// Adds a tree's vertices to `members`.
+    /// Adds a tree's vertices to `members`, each after its parent.
     pub fn walk(&self, tree: u32, members: &mut Vec<u32>) {
-        let (graph, mut done) = (&self.graph, members.len());
-        let end = done + self.tree(tree).size as usize;
-        members.push(self.tree(tree).root);
-        while let Some(&slot) = members.get(done).filter(|_| members.len() < end) {
-            done += 1;
-            members.get(done + 8).inspect(|&&it| graph.prefetch_list(it, 0));
-            members.get(done + 4).inspect(|&&it| graph.prefetch_neighbours(it));
-            graph
-                .list(slot)
-                .iter()
-                .for_each(|&it| push_if(members, graph.at(it).parent == slot, it));
+        self.walk_all(&[tree], members, |_| {});
+    }
+
+    /// Adds some trees' vertices to `members`, and shows them to `each` a few at a time, while they are in the cache.
+    /// Most trees are too small to fetch ahead in, so all are walked together.
+    #[inline]
+    pub fn walk_all(&self, trees: &[u32], members: &mut Vec<u32>, mut each: impl FnMut(&[u32])) {
+        let (graph, mut done, mut end) = (&self.graph, members.len(), members.len());
+        let mut trees = trees.iter().map(|&it| self.tree(it));
+        loop {
+            while members.len() < done + BURST
+                && let Some(tree) = trees.next()
+            {
+                push_if(members, tree.size > 0, tree.root);
+                end += tree.size as usize;
+            }
+            let group = done..members.len().min(done + BURST);
+            if group.is_empty() {
+                return;
+            } else if members.len() < end {
+                graph.prefetch_around(members[group.clone()].iter().copied());
+            } else {
+                members[group.clone()].iter().for_each(|&it| graph.prefetch_vertex(it));
+            }
+            for at in group.clone() {
+                let slot = members[at];
+                let list = if members.len() < end { graph.list(slot) } else { break };
+                list.iter().for_each(|&it| push_if(members, graph.at(it).parent == slot, it));
+            }
+            done = group.end;
+            each(&members[group]);
         }
     }
 }

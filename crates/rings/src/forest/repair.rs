@@ -9,7 +9,7 @@ use super::budget::Cursor;
 use super::level::Level;
 use super::tree::Tree;
 use super::witness::Witness;
-use crate::fetch::{ahead, push_if};
+use crate::fetch::{BURST, Fetched, push_if};
 use crate::graph::Vertex;
 
 /// A vertex of this degree takes a rank this far above its parent's, so that other neighbours can replace that parent.
@@ -65,7 +65,7 @@ impl Repair {
         witness: &mut impl Witness,
     ) -> Option<()> {
         let Self { step, cursor, queue, flooded, chosen, planted } = self;
-        let mut mender = Mender { level, queue, witness };
+        let mut mender = Mender { level, queue, witness, fetched: Fetched::default() };
         loop {
             *step = match *step {
                 Step::CutOff => {
@@ -114,6 +114,7 @@ impl Repair {
                 }
                 Step::Settle => {
                     cursor.run(budget, |at| mender.settle(at))?;
+                    mender.level.search_small_trees();
                     queue.shrink_to(1 << 16);
                     chosen.shrink_to(1 << 16);
                     *step = Step::CutOff;
@@ -129,6 +130,7 @@ struct Mender<'a, 'b, W> {
     level: &'a mut Level<'b>,
     queue: &'a mut Vec<u32>,
     witness: &'a mut W,
+    fetched: Fetched,
 }
 
 impl<W: Witness> Mender<'_, '_, W> {
@@ -137,12 +139,11 @@ impl<W: Witness> Mender<'_, '_, W> {
         let level = &mut *self.level;
         let orphans = &level.work.orphans;
         let slot = *orphans.get(at)?;
-        ahead(orphans, at, 3).iter().for_each(|&it| level.prefetch_vertex(it));
-        for &it in ahead(orphans, at, 2) {
-            level.graph.prefetch_list(it, 0);
-            level.prefetch_tree_of(it);
+        if let Some(group) = self.fetched.next(orphans, at) {
+            level.graph.prefetch_around(group.iter().copied());
+            group.iter().for_each(|&it| level.prefetch_tree_of(it));
+            level.prefetch_weights(group.iter().copied());
         }
-        ahead(orphans, at, 1).iter().for_each(|&it| level.graph.prefetch_neighbours(it));
         let (graph, work, it) = (&level.graph, &mut *level.work, *level.graph.at(slot));
         if it.tree == 0 || it.parent == 0 && it.is_linked() {
             return Some(1);
@@ -179,11 +180,13 @@ impl<W: Witness> Mender<'_, '_, W> {
     #[inline]
     fn join(&mut self, lost: &[(u32, u32)], at: usize, over: Over) -> Option<usize> {
         let (&(slot, old), level, graph) = (lost.get(at)?, &*self.level, &self.level.graph);
-        ahead(lost, at, 4).iter().for_each(|it| level.prefetch_vertex(it.0));
-        ahead(lost, at, 3).iter().for_each(|it| graph.prefetch_list(it.0, 0));
-        ahead(lost, at, 2).iter().for_each(|it| graph.prefetch_neighbours(it.0));
-        for it in ahead(lost, at, 1) {
-            graph.list(it.0).iter().take(4).for_each(|&it| level.prefetch_tree_of(it));
+        if let Some(group) = self.fetched.next(lost, at) {
+            let slots = group.iter().map(|it| it.0);
+            graph.prefetch_around(slots.clone());
+            level.prefetch_weights(slots.clone());
+            slots
+                .flat_map(|it| graph.list(it).iter().take(4))
+                .for_each(|&it| level.prefetch_tree_of(it));
         }
         if graph.at(slot).tree != 0 {
             return Some(1);
@@ -240,7 +243,6 @@ impl<W: Witness> Mender<'_, '_, W> {
         // A leaf's only neighbour is its parent.
         if old.degree() > u32::from(parent != 0) {
             it.set(Vertex::QUEUED, old.tree == 0);
-            level.graph.prefetch_list(slot, 0);
             self.queue.push(slot);
         }
         level.note_member(slot, tree);
@@ -250,8 +252,9 @@ impl<W: Witness> Mender<'_, '_, W> {
     #[inline]
     fn spread(&mut self, at: usize, over: Over) -> Option<usize> {
         let (slot, graph) = (*self.queue.get(at)?, &mut self.level.graph);
-        ahead(self.queue, at, 2).iter().for_each(|&it| graph.prefetch_vertex(it));
-        ahead(self.queue, at, 1).iter().for_each(|&it| graph.prefetch_neighbours(it));
+        if let Some(group) = self.fetched.next(self.queue, at).filter(|it| it.len() > 1) {
+            graph.prefetch_around(group.iter().copied());
+        }
         graph.at_mut(slot).set(Vertex::QUEUED, false);
         let (tree, room) = (graph.at(slot).tree, graph.list(slot).len());
         for index in 0..room {
@@ -296,9 +299,12 @@ impl<W: Witness> Mender<'_, '_, W> {
     #[inline]
     fn plant(&mut self, roots: &[(u32, u32)], next: &mut usize) -> bool {
         while let Some(&(root, _)) = roots.get(*next) {
+            if next.is_multiple_of(BURST) {
+                let slots = roots[*next..].iter().take(BURST).map(|it| it.0);
+                self.level.graph.prefetch_around(slots.clone());
+                self.level.prefetch_weights(slots);
+            }
             *next += 1;
-            roots.get(*next + 12).inspect(|it| self.level.prefetch_vertex(it.0));
-            roots.get(*next + 6).inspect(|it| self.level.graph.prefetch_neighbours(it.0));
             if self.level.graph.at(root).tree == 0 {
                 let tree = self.level.new_tree(root, self.witness);
                 self.place(root, 0, tree);
@@ -314,17 +320,16 @@ impl<W: Witness> Mender<'_, '_, W> {
         let level = &mut *self.level;
         let bridges = &level.work.bridges;
         let &(a, b) = bridges.get(at)?;
-        if let Some(&(a, b)) = bridges.get(at + 16) {
-            [a, b].into_iter().for_each(|it| level.graph.prefetch_vertex(it));
+        if let Some(group) = self.fetched.next(bridges, at) {
+            let ends = group.iter().flat_map(|&(a, b)| [a, b]);
+            ends.clone().for_each(|it| level.graph.prefetch_vertex(it));
+            ends.for_each(|it| level.prefetch_tree_of(it));
         }
-        if let Some(&(a, b)) = bridges.get(at + 8) {
-            [a, b].into_iter().for_each(|it| level.prefetch_tree_of(it));
-        }
-        let [small, large] = {
-            let mut trees = [a, b].map(|it| level.survivor(level.graph.at(it).tree));
-            trees.sort_by_key(|&it| level.tree(it).size);
-            trees
-        };
+        let (of_a, of_b) =
+            (level.survivor(level.graph.at(a).tree), level.survivor(level.graph.at(b).tree));
+        let is_a_small = level.tree(of_a).size <= level.tree(of_b).size;
+        let (small, large) =
+            std::hint::select_unpredictable(is_a_small, (of_a, of_b), (of_b, of_a));
         let it = level.tree(small);
         let may_merge = it.size <= level.bounds.small
             || it.is(Tree::MAY_MERGE) && it.size < level.bounds.heavy();
@@ -347,8 +352,9 @@ impl<W: Witness> Mender<'_, '_, W> {
     fn cross(&mut self, at: usize) -> Option<usize> {
         let bridges = &self.level.work.bridges;
         let &(a, b) = bridges.get(at)?;
-        if let Some(&(a, b)) = bridges.get(at + 12) {
-            [a, b].into_iter().for_each(|it| self.level.graph.prefetch_vertex(it));
+        for &(a, b) in self.fetched.next(bridges, at).unwrap_or_default() {
+            self.level.graph.prefetch_vertex(a);
+            self.level.graph.prefetch_vertex(b);
         }
         for (near, far) in [(a, b), (b, a)] {
             let (tree, other) = (self.level.graph.at(near).tree, self.level.graph.at(far).tree);

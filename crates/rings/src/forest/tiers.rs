@@ -170,6 +170,20 @@ impl<'a> Forest<'a> {
         self.level(tier).walk(tree, members);
     }
 
+    /// Replaces `members` with some trees' vertices, and shows them to `each` a few at a time, while they are in the
+    /// cache. For small trees this is many times quicker than a walk of each. No tree may be named twice.
+    #[inline]
+    pub fn walk_all(
+        &self,
+        tier: Tier,
+        trees: &[u32],
+        members: &mut Vec<u32>,
+        each: impl FnMut(&[u32]),
+    ) {
+        members.clear();
+        self.level(tier).walk_all(trees, members, each);
+    }
+
     /// Replaces `members` with every lower vertex that is connected to a tree here.
     pub fn ring_members(&self, tier: Tier, tree: u32, members: &mut Vec<u32>) {
         members.clear();
@@ -178,7 +192,8 @@ impl<'a> Forest<'a> {
             (Tier::Upper, tree) => {
                 let mut slots = Vec::new();
                 self.upper.walk(tree, &mut slots);
-                slots.iter().for_each(|&it| self.lower.walk(self.tree_of_upper(it), members));
+                slots.iter_mut().for_each(|it| *it = self.tree_of_upper(*it));
+                self.lower.walk_all(&slots, members, |_| {});
             }
         }
     }

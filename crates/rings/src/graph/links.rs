@@ -154,13 +154,28 @@ impl Graph<'_> {
     #[inline]
     pub fn prefetch_list(&self, slot: u32, far: u32) {
         let it = self.at(slot);
-        let offset = lists::start(far, it.class().max(1)) * u32::from(it.class() > SCANNED);
-        self.lists.prefetch_to_write((it.ends[0] + offset) * u32::from(it.class() > 0));
+        let is_table = it.class() > SCANNED;
+        let start = lists::start(far, it.class().max(1));
+        let offsets = std::hint::select_unpredictable(is_table, [start; 2], [0, it.ends[1]]);
+        for offset in offsets {
+            prefetch(
+                &self.lists,
+                (it.ends[0] as usize + offset as usize) * usize::from(it.class() > 0),
+            );
+        }
     }
 
     #[inline(always)]
     pub fn prefetch_neighbours(&self, slot: u32) {
         self.list(slot).iter().take(16).for_each(|&it| self.prefetch_vertex(it));
+    }
+
+    /// Fetches some vertices, then their lists, and then their first neighbours.
+    #[inline]
+    pub fn prefetch_around(&self, slots: impl Iterator<Item = u32> + Clone) {
+        slots.clone().for_each(|it| self.prefetch_vertex(it));
+        slots.clone().for_each(|it| self.prefetch_list(it, 0));
+        slots.for_each(|it| self.prefetch_neighbours(it));
     }
 
     /// Whether the link is live.

@@ -4,9 +4,10 @@
 //! `None`. Nothing here is saved, since at a cut the labels have been told just what the forest and the top say.
 
 use fixedbitset::FixedBitSet;
+use smallvec::SmallVec;
 
 use super::holders::Holders;
-use crate::fetch::{GROUP, prefetch};
+use crate::fetch::{BURST, prefetch};
 use crate::forest::{Forest, Tier, Tree, Witness};
 use crate::graph::Vertex;
 use crate::ids::{Home, Slot};
@@ -125,9 +126,9 @@ impl Relay {
             }
         }
         lower.extend(self.changed_slots[UPPER].drain(..).map(|it| forest.tree_of_upper(it)));
-        lower.chunks(GROUP).for_each(|it| self.tell_trees(view, it, out));
+        lower.chunks(BURST).for_each(|it| self.tell_trees(view, it, out));
         let mut slots = std::mem::take(&mut self.changed_slots[LOWER]);
-        slots.chunks(GROUP).for_each(|it| self.tell_slots(view, it, out));
+        slots.chunks(BURST).for_each(|it| self.tell_slots(view, it, out));
         slots.clear();
         self.changed_slots[LOWER] = slots;
     }
@@ -150,19 +151,25 @@ impl Relay {
             graph.prefetch_vertex(tree.root);
             view.verdicts.prefetch(tree.label / view.middles);
         }
+        let revised = trees.iter().filter(|&&it| self.revise(view, Tier::Lower, it).is_some());
+        let revised = SmallVec::<[u32; BURST]>::from_iter(revised.copied());
         let mut members = std::mem::take(&mut self.members);
-        for &tree in trees {
-            let Some(verdict) = self.revise(view, Tier::Lower, tree) else { continue };
-            forest.walk(Tier::Lower, tree, &mut members);
-            members.retain(|&it| graph.at(it).home().is_none());
-            members.iter().take(GROUP).for_each(|&it| prefetch(&self.slots, it as usize));
-            members.iter().for_each(|&it| self.send(view, it, tree, Some(verdict), out));
-        }
+        forest.walk_all(Tier::Lower, &revised, &mut members, |slots| {
+            slots.iter().for_each(|&it| prefetch(&self.slots, it as usize));
+            for (slot, it) in slots.iter().map(|&it| (it, graph.at(it))) {
+                if it.home().is_none() {
+                    self.send(view, slot, it.tree, self.trees[LOWER][it.tree as usize], out);
+                }
+            }
+        });
         self.members = members;
     }
 
     fn tell_slots(&mut self, view: View, slots: &[Slot], out: &mut impl FnMut(Home, FromTop)) {
-        slots.iter().for_each(|&it| prefetch(&self.slots, it as usize));
+        for &slot in slots {
+            prefetch(&self.slots, slot as usize);
+            view.forest.graph().prefetch_vertex(slot);
+        }
         for &slot in slots {
             let vertex = view.forest.graph().at(slot);
             if vertex.home().is_none() && self.slots[slot as usize].tree != vertex.tree {
