@@ -3,10 +3,14 @@
 /// What so many messages need is fetched together.
 pub const GROUP: usize = 32;
 
-/// Starts to fetch `list[at]`, which need not exist.
+/// Starts to fetch `list[at]`, which need not exist. It may lie in two cache lines.
 #[inline(always)]
 pub fn prefetch<T>(list: &[T], at: usize) {
-    branches::prefetch_read_data::<T, 0>(list.as_ptr().wrapping_add(at));
+    let first = list.as_ptr().wrapping_add(at).cast::<u8>();
+    branches::prefetch_read_data::<u8, 0>(first);
+    if !size_of::<T>().is_power_of_two() {
+        branches::prefetch_read_data::<u8, 0>(first.wrapping_add(size_of::<T>() - 1));
+    }
 }
 
 /// Appends a value if it is wanted, with no branch that the processor would have to foresee.
@@ -15,20 +19,6 @@ pub fn push_if<T: Copy>(list: &mut Vec<T>, is_wanted: bool, value: T) {
     let len = list.len();
     list.push(value);
     list.truncate(len + usize::from(is_wanted));
-}
-
-/// So many entries of a queue are fetched together.
-const STRIDE: usize = 8;
-
-/// For the entry `at` that starts a group, the group that is `by` later, and for the queue's first also those between.
-/// For any other entry, nothing.
-#[inline(always)]
-pub fn ahead<T>(queue: &[T], at: usize, by: usize) -> &[T] {
-    if !at.is_multiple_of(STRIDE) {
-        return &[];
-    }
-    let (start, end) = (if at == 0 { 0 } else { at + by * STRIDE }, at + (by + 1) * STRIDE);
-    queue.get(start..end.min(queue.len())).unwrap_or_default()
 }
 
 /// So many entries of a queue are fetched together. A fetch that stands alone takes twenty times as long.

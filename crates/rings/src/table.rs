@@ -7,8 +7,6 @@ use std::hash::BuildHasher;
 
 use foldhash::quality::FixedState;
 
-use crate::fetch::prefetch;
-
 const PARTS: usize = 256;
 
 #[derive(Clone, Copy, Default)]
@@ -89,8 +87,12 @@ impl<V: Copy + Default + PartialEq> Table<V> {
     pub fn prefetch(&self, id: u64) {
         let hash = self.hasher.hash_one(id);
         let part = &self.parts[hash as usize % PARTS];
-        prefetch(&part.entries, part.start(hash));
-        prefetch(&part.entries, part.start(hash) + 4);
+        // An entry is found within a line's length of its start, as a rule.
+        let (bytes, at) =
+            (part.entries.as_ptr().cast::<u8>(), part.start(hash) * size_of::<Entry<V>>());
+        [at, at + 59]
+            .into_iter()
+            .for_each(|it| branches::prefetch_read_data::<u8, 0>(bytes.wrapping_add(it)));
     }
 
     #[inline]

@@ -63,6 +63,8 @@ pub struct Work {
     /// The trees that have changed since the last repair, with their own totals then, and those of finished repairs.
     pub touching: Vec<(u32, Totals)>,
     pub touched: Vec<(u32, Totals)>,
+    /// Those of `touching` that have a vertex in the upper forest.
+    pub seamed: Vec<u32>,
     /// The vertices, shared now or before, that may have changed tree or sharing.
     pub moved: Vec<u32>,
     free_trees: Vec<u32>,
@@ -201,43 +203,55 @@ impl Level<'_> {
         old
     }
 
-    /// Gives a vertex another id, home, ghosts, flags or weight.
-    #[inline]
-    pub fn replace(
+    /// Gives a vertex another id, home, ghosts or flags, and perhaps another weight.
+    #[inline(always)]
+    pub fn replace<W: Witness>(
         &mut self,
         slot: u32,
         new: Vertex,
         weight: Option<Weight>,
-        witness: &mut impl Witness,
+        witness: &mut W,
     ) {
         let old = *self.graph.at(slot);
         let weight = weight.filter(|it| *it != self.weights[slot as usize]);
-        if old == new && weight.is_none() {
+        let is_other = new.differs_from(&old);
+        if !is_other && weight.is_none() {
             return;
         }
-        debug_assert_eq!((old.tree, old.degree()), (new.tree, new.degree()));
-        witness.slot(self.tier, slot, &old);
-        let before = self.totals_of(slot);
-        if old != new {
+        debug_assert_eq!(
+            (old.tree, old.parent, old.degree()),
+            (new.tree, new.parent, new.degree())
+        );
+        if W::SEES_CHANGES_IN_PLACE || self.tier == Tier::Upper {
+            witness.slot(self.tier, slot, &old);
+        }
+        // A weight is not even read unless the totals may change.
+        let may_change_totals =
+            weight.is_some() || old.id != new.id || old.home().is_some() != new.home().is_some();
+        let before = (old.tree != 0 && may_change_totals).then(|| self.totals_of(slot));
+        if is_other {
             *self.graph.at_mut(slot) = new;
         }
         weight.inspect(|&it| *self.weights.at_mut(slot) = it);
-        if old.is_shared() != new.is_shared() || old.home() != new.home() {
-            self.work.moved.push(slot);
-        }
+        let has_moved = (old.is_shared() != new.is_shared()) | (old.home() != new.home());
+        push_if(&mut self.work.moved, has_moved, slot);
         if old.tree == 0 {
             push_if(&mut self.work.lost, new.is_linked() & !old.is_linked(), (slot, 0));
             return;
         }
-        let after = self.totals_of(slot);
-        if before != after || old.is_shared() != new.is_shared() {
+        if old.is_shared() != new.is_shared() {
+            let tree = self.touch(old.tree, witness);
+            tree.shared = tree.shared + u32::from(new.is_shared()) - u32::from(old.is_shared());
+        }
+        if let Some((before, after)) =
+            before.map(|it| (it, self.totals_of(slot))).filter(|it| it.0 != it.1)
+        {
             let tree = self.touch(old.tree, witness);
             tree.subtract(before);
             tree.add(after, false);
-            tree.shared = tree.shared + u32::from(new.is_shared()) - u32::from(old.is_shared());
-        }
-        if before.least != after.least {
-            self.note_member(slot, old.tree);
+            if before.least != after.least {
+                self.note_member(slot, old.tree);
+            }
         }
         push_if(&mut self.work.orphans, !new.is_linked(), slot);
     }
@@ -251,6 +265,9 @@ impl Level<'_> {
             it.flags |= Tree::TOUCHED;
             self.work.digest = self.work.digest.wrapping_sub(it.digest(self.bounds.giant));
             self.work.touching.push((tree, it.own_totals()));
+            if it.upper != 0 {
+                self.work.seamed.push(tree);
+            }
         }
         it
     }
@@ -343,7 +360,14 @@ impl Level<'_> {
 
     /// Counts the touched tree with this index in the digest again.
     pub fn release(&mut self, index: usize) -> Option<usize> {
-        self.work.touching.get(index + 12).inspect(|it| self.prefetch_tree(it.0));
+        if index.is_multiple_of(BURST) {
+            self.work
+                .touching
+                .iter()
+                .skip(index)
+                .take(BURST)
+                .for_each(|it| self.prefetch_tree(it.0));
+        }
         let it = self.trees.at_mut(self.work.touching.get(index)?.0);
         it.flags &= Tree::MERGED | Tree::HAS_SMALLEST;
         self.work.digest = self.work.digest.wrapping_add(it.digest(self.bounds.giant));
@@ -357,6 +381,7 @@ impl Level<'_> {
             std::mem::swap(&mut work.touched, &mut work.touching);
         }
         work.touched.append(&mut work.touching);
+        work.seamed.clear();
         work.seams.clear();
         work.seams.shrink_to(ROOM);
         work.orphans.shrink_to(ROOM);

@@ -368,7 +368,9 @@ impl<W: Witness> Mender<'_, '_, W> {
     #[inline]
     fn settle(&mut self, at: usize) -> Option<usize> {
         let touching = &self.level.work.touching;
-        touching.get(at + 12).inspect(|it| self.level.prefetch_tree(it.0));
+        for it in self.fetched.next(touching, at).unwrap_or_default() {
+            self.level.prefetch_tree(it.0);
+        }
         let tree = touching.get(at)?.0;
         let (level, mut members) = (&mut *self.level, Vec::new());
         if level.tree(tree).is(Tree::DEEP) && level.tree(tree).size > 0 {

@@ -50,7 +50,7 @@ impl Lift {
             *step = match *step {
                 Step::Inherit => {
                     cursor.run(budget, |at| {
-                        let tree = lower.work.touching.get(at)?.0;
+                        let tree = *lower.work.seamed.get(at)?;
                         Some(inherit(tree, lower, upper, witness))
                     })?;
                     Step::AddUp
@@ -79,7 +79,7 @@ impl Lift {
                 }
                 Step::Weigh => {
                     cursor.run(budget, |at| {
-                        let tree = lower.work.touching.get(at)?.0;
+                        let tree = *lower.work.seamed.get(at)?;
                         Some(weigh(tree, lower, upper, free, witness))
                     })?;
                     *step = Step::Inherit;
@@ -93,7 +93,7 @@ impl Lift {
 /// A merged tree's seams go to its survivor.
 fn inherit(tree: u32, lower: &mut Level, upper: &mut Level, witness: &mut impl Witness) -> usize {
     let it = *lower.tree(tree);
-    if !it.is(Tree::MERGED) || it.upper == 0 {
+    if !it.is(Tree::MERGED) {
         return 1;
     }
     let ends = Vec::from_iter(upper.graph.ends(it.upper));
@@ -115,12 +115,14 @@ fn slot_of(
     free: &mut Vec<u32>,
     witness: &mut impl Witness,
 ) -> u32 {
-    let it = lower.touch(tree, witness);
-    if it.upper == 0 {
-        it.upper = free.pop().unwrap_or_else(|| upper.push_weighed());
-        *upper.stands_for.at_mut(it.upper) = tree;
+    let mut slot = lower.touch(tree, witness).upper;
+    if slot == 0 {
+        slot = free.pop().unwrap_or_else(|| upper.push_weighed());
+        lower.trees.at_mut(tree).upper = slot;
+        lower.work.seamed.push(tree);
+        *upper.stands_for.at_mut(slot) = tree;
     }
-    it.upper
+    slot
 }
 
 fn weigh(
@@ -131,9 +133,6 @@ fn weigh(
     witness: &mut impl Witness,
 ) -> usize {
     let it = *lower.tree(tree);
-    if it.upper == 0 {
-        return 1;
-    }
     let mut vertex = *upper.graph.at(it.upper);
     let has_seams = vertex.degree() > 0;
     let totals = if has_seams { it.totals() } else { Totals::NONE };

@@ -13,6 +13,9 @@ pub enum Tier {
 
 /// It is called before each change, and so perhaps many times for one vertex or tree.
 pub trait Witness {
+    /// Whether it is told of a lower vertex that changes and stays in its tree.
+    const SEES_CHANGES_IN_PLACE: bool = true;
+
     /// The vertex's tree, id, home, ghosts, flags or weight will change. Its links and its parent change unseen.
     fn slot(&mut self, tier: Tier, slot: u32, before: &Vertex);
     fn tree(&mut self, tier: Tier, tree: u32, before: &Tree);

@@ -8,7 +8,10 @@ use tidewater_dataflow::{Cells, Column, Scope};
 use super::lists::{self, FreeLists, SCANNED};
 use super::sums::{Row, Sums};
 use super::vertex::Vertex;
-use crate::fetch::{prefetch, push_if};
+use crate::fetch::{BURST, prefetch, push_if};
+
+/// So many of a vertex's neighbours are fetched before any is looked at.
+const FETCHED_NEIGHBOURS: u32 = 16;
 
 #[derive(Clone)]
 pub struct SavedGraph {
@@ -167,15 +170,32 @@ impl Graph<'_> {
 
     #[inline(always)]
     pub fn prefetch_neighbours(&self, slot: u32) {
-        self.list(slot).iter().take(16).for_each(|&it| self.prefetch_vertex(it));
+        self.list(slot)
+            .iter()
+            .take(FETCHED_NEIGHBOURS as usize)
+            .for_each(|&it| self.prefetch_vertex(it));
     }
 
-    /// Fetches some vertices, then their lists, and then their first neighbours.
-    #[inline]
+    /// Fetches up to [`BURST`] vertices, their lists and their first neighbours. Only fetches that are a few
+    /// instructions apart overlap, so the lists in the column have loops of their own.
+    #[inline(always)]
     pub fn prefetch_around(&self, slots: impl Iterator<Item = u32> + Clone) {
-        slots.clone().for_each(|it| self.prefetch_vertex(it));
-        slots.clone().for_each(|it| self.prefetch_list(it, 0));
-        slots.for_each(|it| self.prefetch_neighbours(it));
+        let (vertices, lists) = (&self.vertices[..], &self.lists[..]);
+        slots.clone().for_each(|it| prefetch(vertices, it as usize));
+        let (mut apart, mut count) = ([[0; 2]; BURST], 0);
+        for it in slots.map(|it| &vertices[it as usize]) {
+            let inline = std::hint::select_unpredictable(it.class() == 0, it.ends, [0; 2]);
+            inline.into_iter().for_each(|it| prefetch(vertices, it as usize));
+            apart[count % BURST] = [it.ends[0], it.ends[1].min(FETCHED_NEIGHBOURS)];
+            count += usize::from(it.class() > 0);
+        }
+        let apart =
+            apart.iter().take(count).map(|&[first, len]| &lists[first as usize..][..len as usize]);
+        for list in apart.clone() {
+            prefetch(list, 0);
+            prefetch(list, list.len() - 1);
+        }
+        apart.for_each(|list| list.iter().for_each(|&it| prefetch(vertices, it as usize)));
     }
 
     /// Whether the link is live.

@@ -49,6 +49,13 @@ impl Vertex {
         Self { id, peers: home, flags: Self::GHOST | Self::SHARED, ..Self::default() }
     }
 
+    /// Whether it differs in more than its links and its place. To compare all its bytes at once would wait for the
+    /// writes to its fields, and so for every write before those.
+    #[inline(always)]
+    pub fn differs_from(&self, other: &Self) -> bool {
+        (self.id != other.id) | (self.peers != other.peers) | (self.flags != other.flags)
+    }
+
     #[inline]
     pub fn is(&self, flag: u8) -> bool {
         self.flags & flag != 0

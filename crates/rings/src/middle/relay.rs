@@ -49,6 +49,8 @@ const LOWER: usize = Tier::Lower as usize;
 const UPPER: usize = Tier::Upper as usize;
 
 impl Witness for Relay {
+    const SEES_CHANGES_IN_PLACE: bool = false;
+
     #[inline]
     fn slot(&mut self, tier: Tier, slot: Slot, before: &Vertex) {
         if before.home().is_none() {
@@ -110,13 +112,15 @@ impl Relay {
         self.slots.resize(forest.graph().len() as usize, Told::default());
         for tier in [Tier::Lower, Tier::Upper] {
             self.trees[tier as usize].resize(forest.trees(tier).len(), None);
-            for tree in self.unlabelled[tier as usize].drain(..) {
-                let port = forest.tree(tier, tree).label / view.middles;
-                if port != 0 {
-                    self.awaited.grow_and_insert(port as usize);
+            for trees in self.unlabelled[tier as usize].chunks(BURST) {
+                trees.iter().for_each(|&it| forest.prefetch_tree(tier, it));
+                for port in trees.iter().map(|&it| forest.tree(tier, it).label / view.middles) {
+                    if port != 0 {
+                        self.awaited.grow_and_insert(port as usize);
+                    }
                 }
-                self.changed_trees[tier as usize].push(tree);
             }
+            self.changed_trees[tier as usize].append(&mut self.unlabelled[tier as usize]);
         }
         let mut lower = std::mem::take(&mut self.changed_trees[LOWER]);
         for tree in std::mem::take(&mut self.changed_trees[UPPER]) {
@@ -169,6 +173,9 @@ impl Relay {
         for &slot in slots {
             prefetch(&self.slots, slot as usize);
             view.forest.graph().prefetch_vertex(slot);
+        }
+        for tree in slots.iter().map(|&it| view.forest.graph().at(it).tree) {
+            prefetch(&self.trees[LOWER], tree as usize);
         }
         for &slot in slots {
             let vertex = view.forest.graph().at(slot);

@@ -9,7 +9,7 @@ use fixedbitset::FixedBitSet;
 use super::aliases::Aliases;
 use super::messages::{FromTop, Verdict};
 use super::slots::Labels;
-use crate::fetch::{ahead, prefetch, push_if};
+use crate::fetch::{Fetched, prefetch, push_if};
 use crate::forest::{Cursor, Forest, Tier, Tree, Witness};
 use crate::graph::Vertex;
 use crate::look_up::Ring;
@@ -70,6 +70,7 @@ pub struct Verdicts {
     giant: u64,
     step: Step,
     cursor: Cursor,
+    fetched: Fetched,
     /// What has changed since the labels were last told, in each tier, with repeats: slots, each with the tree that
     /// it was in, and trees.
     slots: [Vec<(u32, u32)>; 2],
@@ -87,6 +88,8 @@ const LOWER: usize = Tier::Lower as usize;
 const UPPER: usize = Tier::Upper as usize;
 
 impl Witness for Verdicts {
+    const SEES_CHANGES_IN_PLACE: bool = false;
+
     #[inline]
     fn slot(&mut self, tier: Tier, slot: u32, before: &Vertex) {
         self.slots[tier as usize].push((slot, before.tree));
@@ -95,18 +98,6 @@ impl Witness for Verdicts {
     #[inline]
     fn tree(&mut self, tier: Tier, tree: u32, _: &Tree) {
         self.trees[tier as usize].push(tree);
-    }
-}
-
-/// A witness of changes that leave every label in its tree.
-pub struct InPlace<'a>(pub &'a mut Verdicts);
-
-impl Witness for InPlace<'_> {
-    fn slot(&mut self, _: Tier, _: u32, _: &Vertex) {}
-
-    #[inline]
-    fn tree(&mut self, tier: Tier, tree: u32, before: &Tree) {
-        self.0.tree(tier, tree, before);
     }
 }
 
@@ -269,9 +260,13 @@ impl Verdicts {
         at: usize,
         out: &mut impl FnMut(u16, FromTop),
     ) -> Option<usize> {
-        if let Some(&(slot, _)) = self.slots[LOWER].get(at + 16) {
-            forest.graph().prefetch_vertex(slot);
-            self.seen.prefetch(slot);
+        if let Some(group) = self.fetched.next(&self.slots[LOWER], at) {
+            for &(slot, old) in group {
+                forest.graph().prefetch_vertex(slot);
+                forest.prefetch_tree(Tier::Lower, old);
+                self.seen.prefetch(slot);
+            }
+            group.iter().for_each(|it| forest.prefetch_tree_of(it.0));
         }
         let &(slot, old) = self.slots[LOWER].get(at)?;
         let new = forest.graph().at(slot).tree;
@@ -297,7 +292,9 @@ impl Verdicts {
     /// Has all of a tree's labels told, unless it was in a giant and still is.
     #[inline]
     fn see_to_tree(&mut self, forest: &mut Forest, at: usize) -> Option<usize> {
-        self.trees[LOWER].get(at + 16).inspect(|&&it| forest.prefetch_tree(Tier::Lower, it));
+        for &tree in self.fetched.next(&self.trees[LOWER], at).unwrap_or_default() {
+            forest.prefetch_tree(Tier::Lower, tree);
+        }
         let tree = *self.trees[LOWER].get(at)?;
         let ring = ring_of(forest, tree);
         let is_giant = ring.is_some_and(|it| it.size >= self.giant);
@@ -313,7 +310,6 @@ impl Verdicts {
             self.aliases.release(tree);
         }
         let root = forest.tree(Tier::Lower, tree).root;
-        forest.graph().prefetch_vertex(root);
         push_if(&mut self.members, ring.is_some() & !(is_giant & was_giant), root);
         Some(1)
     }
@@ -328,8 +324,10 @@ impl Verdicts {
         out: &mut impl FnMut(u16, FromTop),
     ) -> Option<usize> {
         let (graph, members) = (forest.graph(), &mut self.members);
-        ahead(members, at, 2).iter().for_each(|&it| graph.prefetch_list(it, 0));
-        ahead(members, at, 1).iter().for_each(|&it| graph.prefetch_neighbours(it));
+        if let Some(group) = self.fetched.next(members, at) {
+            graph.prefetch_around(group.iter().copied());
+            group.iter().for_each(|&it| forest.prefetch_tree_of(it));
+        }
         let slot = *members.get(at)?;
         let (list, tree) = (graph.list(slot), graph.at(slot).tree);
         list.iter().for_each(|&it| push_if(members, graph.at(it).parent == slot, it));

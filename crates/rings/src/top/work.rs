@@ -9,7 +9,7 @@ use tidewater_dataflow::{Cells, Column, Scope};
 use super::batch::Batch;
 use super::messages::{FromTop, ToTop};
 use super::slots::{Labels, Slots};
-use super::verdicts::{InPlace, Verdicts};
+use super::verdicts::Verdicts;
 use crate::forest::{Bounds, Forest, SavedForest, Tier};
 
 /// Before the close, a repair waits until it has a message for so many of the vertices that the last one placed.
@@ -141,7 +141,7 @@ impl<'a> Top<'a> {
     fn apply(&mut self, messages: &[ToTop]) {
         let Cache { slots, batch, verdicts, heard, .. } = &mut *self.cache;
         batch.add(messages, slots, &mut self.pages, &mut self.forest);
-        batch.weigh(&mut self.forest, self.saved.giant, &mut InPlace(verdicts));
+        batch.weigh(&mut self.forest, self.saved.giant, verdicts);
         batch.link(&mut self.forest, verdicts);
         *heard += messages.len() as u64;
     }
