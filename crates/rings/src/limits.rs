@@ -1,6 +1,8 @@
 //! The sizes at which the job changes its approach. No answer depends on them, only its cost, so
 //! the tests shrink them until graphs of a dozen accounts take every path.
 
+use crate::change::mix;
+
 /// Thresholds for the job. The defaults suit any number of workers.
 #[derive(Clone, Copy, Debug)]
 pub struct Limits {
@@ -14,10 +16,14 @@ pub struct Limits {
     pub full: u32,
     /// The same, at the top.
     pub top_full: u32,
-    /// The most middles, up to eight. A checkpoint needs as many as saved it.
+    /// The most middles of the first level, up to 32. A checkpoint needs as many as saved it.
     pub middles: u32,
     /// There is one for so many workers, unless that makes only two or three.
     pub workers_a_middle: u32,
+    /// The most middles of the second level, up to 32.
+    pub second_middles: u32,
+    /// There is one for so many workers, or none if that makes under four.
+    pub workers_a_second_middle: u32,
     /// A tree that shares so many accounts has its edges kept by its neighbours' middles.
     pub heavy: u32,
     /// A ring of so many accounts is a *giant*: its trees are not told when its name or size changes.
@@ -51,8 +57,10 @@ impl Default for Limits {
             top_small: 512,
             full: 1 << 22,
             top_full: 1 << 19,
-            middles: 6,
-            workers_a_middle: 8,
+            middles: 18,
+            workers_a_middle: 6,
+            second_middles: 6,
+            workers_a_second_middle: 15,
             heavy: 16,
             giant: 256,
             sweep: 10,
@@ -92,6 +100,8 @@ impl Limits {
             workers_a_middle: 1,
             heavy: one_of(&[1, 2, 4, 16]),
             page: one_of(&[7, 50, 10_000]),
+            second_middles: [0, 2, 2, 3][mix(random.get_seed()) as usize % 4],
+            workers_a_second_middle: 1,
         }
     }
 }

@@ -3,6 +3,8 @@
 //! A port's *class* is its remainder by a small number, and names the middle that is the label's home. So a shard
 //! places a new label beside its neighbour by its choice of port, and nobody has to ask where a label is. One more class
 //! is for *heavy* labels, which have many edges. Like a hub's links, those lie with the other end.
+//!
+//! With many workers the middles' own labels go to a second *level* of middles in the same way, and only theirs to the top.
 
 use crate::ids::{Home, Label, TOP};
 use crate::limits::Limits;
@@ -10,45 +12,84 @@ use crate::limits::Limits;
 /// Fewer middles than this would each work as hard as one does, for the ghosts between them.
 const FEWEST: u32 = 4;
 
-/// The middles have their workers to themselves if they are at most one in so many.
-const SPARED_ONE_IN: u32 = 8;
+/// With so many workers, the top's is home to no account.
+const TOP_SPARED_FROM: u32 = 8;
+/// Nor are the middles', if they are at most one in so many.
+const SPARED_ONE_IN: u32 = 4;
 
-#[derive(Clone, Copy)]
+/// One level of middles. The top is a last level, of one.
+#[derive(Clone, Copy, PartialEq)]
 pub struct Middles {
-    /// How many there are, which is at most eight.
+    /// How many there are, which is at most 32.
     pub count: u32,
+    /// How many report to them: all the workers, or the middles of the level below.
     pub workers: u32,
+    /// The worker of the first. The others follow it.
+    first: u32,
+    /// How many the next level has, or 0 if that is the top.
+    next: u32,
     /// A tree that shares so many accounts is heavy.
     heavy: u32,
 }
 
 impl Middles {
+    /// The first level.
     pub fn new(workers: u32, limits: &Limits) -> Self {
-        let most = workers / limits.workers_a_middle;
-        let count = if most < FEWEST { 1 } else { most.min(limits.middles) };
-        Self { count, workers, heavy: limits.heavy }
+        let count = |workers_each: u32, most: u32, unused: u32| {
+            let count = (workers / workers_each).min(most).min(unused);
+            if workers / workers_each < FEWEST || count < 2 { 0 } else { count }
+        };
+        let heavy = limits.heavy;
+        match count(limits.workers_a_middle, limits.middles, workers - 1) {
+            0 => Self { count: 1, workers, first: TOP.into(), next: 0, heavy },
+            own => {
+                let unused = workers - 1 - own;
+                let next = count(limits.workers_a_second_middle, limits.second_middles, unused);
+                Self { count: own, workers, first: 1, next, heavy }
+            }
+        }
     }
 
-    /// For the labels of the middles' own trees, which all go to the top.
+    /// The level that hears of these middles' own trees.
     pub fn above(self) -> Self {
-        Self { count: 1, workers: self.count, heavy: u32::MAX }
+        let first = if self.next == 0 { TOP.into() } else { self.first + self.count };
+        Self { count: self.next.max(1), workers: self.count, first, next: 0, ..self }
+    }
+
+    /// Whether the top is the next level.
+    pub fn is_last(self) -> bool {
+        self.next == 0
+    }
+
+    /// The level that reports to the top.
+    pub fn last(self) -> Self {
+        if self.is_last() { self } else { self.above() }
+    }
+
+    /// The level that reports to this one, unless the shards do.
+    pub fn below(self, first: Self) -> Option<Self> {
+        (self != first).then_some(first)
     }
 
     /// The worker that has a middle. A single one shares the top's.
     pub fn worker(self, middle: Home) -> Home {
-        if self.count == 1 { TOP } else { ((u32::from(middle) + 1) % self.workers) as Home }
+        (self.first + u32::from(middle)) as Home
     }
 
-    /// The middle that a worker has.
-    pub fn on(self, worker: Home) -> Option<Home> {
-        (0..self.count as Home).find(|&it| self.worker(it) == worker)
+    /// The middle that a worker has, of this level or the next. No worker has two.
+    pub fn on(self, worker: Home) -> Option<(Self, Home)> {
+        [self, self.last()].into_iter().find_map(|level| {
+            let middle = u32::from(worker).checked_sub(level.first)?;
+            (middle < level.count).then_some((level, middle as Home))
+        })
     }
 
     /// The workers that can be accounts' homes.
     pub fn shards(self) -> std::ops::Range<Home> {
-        let spared = match self.workers / SPARED_ONE_IN {
-            0 => 0,
-            most if self.count > 1 && self.count <= most => 1 + self.count,
+        let middles = self.count + self.next;
+        let spared = match self.workers {
+            ..TOP_SPARED_FROM => 0,
+            workers if middles <= workers / SPARED_ONE_IN => self.first + middles,
             _ => 1,
         };
         spared as Home..self.workers as Home

@@ -4,7 +4,7 @@
 //! on its way. Then the top repairs for the last time, and only then are giants' rings told. Later news of a label replaces
 //! earlier news, so all this travels in numbered *parcels*, which are opened in the order in which they were sent.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::mem::{replace, take};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -20,6 +20,9 @@ use crate::top::{FromTop, ToTop};
 
 /// Verdicts are sent when they are a worker's share of so many, or the epoch has no more.
 const VERDICTS: usize = 1 << 15;
+
+/// After the close they wait for so many times more, since each level that they go down delays the barrier by a hop.
+const AFTER_THE_CLOSE: usize = 16;
 
 /// The most reports in a parcel.
 const REPORTS: usize = 4096;
@@ -37,15 +40,15 @@ pub struct Parcel {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 enum Contents {
-    /// From a shard to a middle, and back.
+    /// To a middle from the level below, and from a middle to a shard.
     Reports(Vec<ToTop>),
     Verdicts(Vec<FromTop>),
     /// Between middles. See [`Out::labels`].
     Labels(Vec<(Label, Label, u32)>),
-    /// From a middle to the top, and back.
+    /// To the top, and to a middle from the level above.
     Upward(Vec<ToTop>),
     Downward(Vec<FromTop>),
-    /// The top has no more to say in this epoch.
+    /// To a middle: the sender, which is above it, has no more to say in this epoch.
     End,
     /// See [`crate::balance`].
     Size(u32),
@@ -61,46 +64,65 @@ impl Routed for Parcel {
 /// One worker's part in one epoch.
 #[derive(Default)]
 pub struct Solve {
-    /// Whether the top has been sent all of the epoch's reports.
+    /// Whether the epoch has closed, and whether the top has been sent all of its reports.
+    pub has_closed: bool,
     pub is_final: bool,
     /// By worker, how many parcels have been sent to it, and how many of its own have been opened.
     sent: Map<u32, u32>,
     opened: Map<u32, u32>,
     early: Map<(u32, u32), Contents>,
-    outbox: Vec<(Home, Contents)>,
-    /// What the top has for each middle, and this middle for each shard.
-    for_middles: Gathered,
-    for_shards: Gathered,
-    /// At the top: the middles that have had work in this epoch, and wait for its [end](Contents::End).
-    waiting: BTreeSet<Home>,
-    /// At a middle: whether the top knows that it waits, and whether that end has come and is yet to be acted on.
+    outbox: Outbox,
+    /// What the top has for each middle, and this middle for each that reports to it.
+    of_top: Gathered,
+    of_middle: Gathered,
+    /// At the top: whether any middle has had work in this epoch, so that all wait for its [end](Contents::End).
+    is_awaited: bool,
+    /// At a middle: whether the top knows that it waits, and how many of those above it have ended.
     is_waiting: bool,
-    has_end: bool,
+    ends: u32,
     /// What this shard has been sent, by which middle. Until the close, its labels keep the rings of the last epoch.
     heard: VecDeque<(Home, Vec<FromTop>)>,
 }
 
-/// Verdicts by recipient, until they are worth a parcel.
+/// Verdicts by recipient, until they are worth a parcel. The recipients are a level of middles, or else the shards.
 #[derive(Default)]
 struct Gathered(Vec<Vec<FromTop>>);
 
+type Outbox = Vec<(Home, Contents)>;
+
 impl Gathered {
-    /// Returns those for `to`, if they are now `enough`.
+    /// Sends those for `to`, if they are now `enough`.
     #[inline]
-    fn add(&mut self, to: Home, news: FromTop, enough: usize) -> Option<Vec<FromTop>> {
+    fn add(
+        &mut self,
+        to: Home,
+        news: FromTop,
+        (enough, level): (usize, Option<Middles>),
+        outbox: &mut Outbox,
+    ) {
         self.0.resize_with(self.0.len().max(usize::from(to) + 1), Vec::new);
         let gathered = &mut self.0[usize::from(to)];
         gathered.push(news);
-        (gathered.len() >= enough).then(|| take(gathered))
+        if gathered.len() >= enough {
+            outbox.push(Self::parcel(level, to, take(gathered)));
+        }
     }
 
-    fn drain(&mut self) -> impl Iterator<Item = (Home, Vec<FromTop>)> {
-        (0..).zip(self.0.drain(..)).filter(|it| !it.1.is_empty())
+    /// Sends the rest, and tells every middle that those were the last.
+    fn end(&mut self, level: Option<Middles>, outbox: &mut Outbox) {
+        let rest = (0..).zip(self.0.drain(..)).filter(|it| !it.1.is_empty());
+        outbox.extend(rest.map(|(to, news)| Self::parcel(level, to, news)));
+        if let Some(level) = level {
+            outbox.extend((0..level.count as Home).map(|it| (level.worker(it), Contents::End)));
+        }
     }
-}
 
-fn enough_verdicts(cx: &Context) -> usize {
-    VERDICTS.div_ceil(cx.router.workers() as usize).min(cx.limits.step)
+    fn parcel(level: Option<Middles>, to: Home, news: Vec<FromTop>) -> (Home, Contents) {
+        match level {
+            Some(level) => (level.worker(to), Contents::Downward(news)),
+            None => (to, Contents::Verdicts(news)),
+        }
+    }
 }
 
 impl Solve {
@@ -117,7 +139,7 @@ impl Solve {
         }
     }
 
-    /// Sends a shard's reports to the middles.
+    /// Sends reports to a level of middles.
     pub fn report(&mut self, reports: Vec<ToTop>, middles: Middles) {
         if reports.is_empty() {
             return;
@@ -136,16 +158,23 @@ impl Solve {
         }
     }
 
+    fn enough_verdicts(&self, cx: &Context) -> usize {
+        let enough = VERDICTS.div_ceil(cx.router.workers() as usize).min(cx.limits.step);
+        if self.has_closed { AFTER_THE_CLOSE * enough } else { enough }
+    }
+
     fn unpack(&mut self, from: Home, contents: Contents, cx: &mut Context) {
-        let sender = || cx.middles.on(from).expect("a middle sent it");
+        let sender = || cx.middles.on(from).expect("a middle sent it").1;
         let middle = cx.middle.as_mut().ok_or("it was sent to a middle");
         match contents {
-            Contents::Reports(reports) => middle.unwrap().hear_from_shard(reports),
+            Contents::Reports(reports) => middle.unwrap().hear_from_below(reports),
             Contents::Labels(labels) => middle.unwrap().hear_from_middle(labels),
-            Contents::Downward(news) => middle.unwrap().hear_from_top(news),
-            Contents::End => self.has_end = true,
+            Contents::Downward(news) => {
+                middle.unwrap().hear_from_above(if from == TOP { 0 } else { sender() }, news)
+            }
+            Contents::End => self.ends += 1,
             Contents::Upward(reports) => {
-                self.waiting.insert(sender());
+                self.is_awaited = true;
                 cx.top.as_mut().expect("it was sent to the top").handle(reports);
             }
             Contents::Verdicts(news) => self.heard.push_back((sender(), news)),
@@ -156,45 +185,47 @@ impl Solve {
 
     /// Returns whether this worker's middle has finished for now.
     fn work_in_the_middle(&mut self, cx: &mut Context) -> bool {
-        let (enough, mut out) = (enough_verdicts(cx), Out::default());
+        let (enough, mut out) = (self.enough_verdicts(cx), Out::default());
         let Some(middle) = &mut cx.middle else { return true };
-        let Self { outbox, for_shards, .. } = self;
-        let tell = &mut |to, news| {
-            outbox.extend(for_shards.add(to, news, enough).map(|it| (to, Contents::Verdicts(it))));
-        };
+        let Self { outbox, of_middle, .. } = self;
+        let (level, below) = (middle.level(), middle.level().below(cx.middles));
+        let tell = &mut |to, news| of_middle.add(to, news, (enough, below), outbox);
         let has_finished = middle.work(REPAIRED_A_MESSAGE * cx.limits.step, &mut out, tell);
-        if has_finished && take(&mut self.has_end) {
+        if has_finished && self.ends == level.above().count {
+            self.ends = 0;
             middle.finish(tell);
-            outbox.extend(for_shards.drain().map(|(to, news)| (to, Contents::Verdicts(news))));
+            of_middle.end(below, outbox);
         }
         out.labels.sort_by_key(|it| it.0);
         for labels in out.labels.chunk_by(|a, b| a.0 == b.0) {
             let contents = Contents::Labels(labels.iter().map(|it| it.1).collect());
-            outbox.push((cx.middles.worker(labels[0].0), contents));
+            outbox.push((level.worker(labels[0].0), contents));
         }
-        if out.has_repaired && !replace(&mut self.is_waiting, true) && out.reports.is_empty() {
+        let reaches_top = level.is_last() && !out.reports.is_empty();
+        if out.has_repaired && !replace(&mut self.is_waiting, true) && !reaches_top {
             outbox.push((TOP, Contents::Upward(Vec::new())));
         }
-        outbox.extend(out.reports.chunks(REPORTS).map(|it| (TOP, Contents::Upward(it.to_vec()))));
+        if reaches_top {
+            let parcels = out.reports.chunks(REPORTS);
+            outbox.extend(parcels.map(|it| (TOP, Contents::Upward(it.to_vec()))));
+        } else {
+            self.report(out.reports, level.above());
+        }
         has_finished
     }
 
     /// Returns whether the top has finished for now.
     fn work_at_the_top(&mut self, cx: &mut Context) -> bool {
-        let (enough, middles) = (enough_verdicts(cx), cx.middles);
+        let (enough, below) = (self.enough_verdicts(cx), Some(cx.middles.last()));
         let Some(top) = &mut cx.top else { return true };
-        let Self { outbox, for_middles, waiting, .. } = self;
-        let mut send = |to, news| {
-            waiting.insert(to);
-            outbox.push((middles.worker(to), Contents::Downward(news)));
-        };
+        let Self { outbox, of_top, is_awaited, .. } = self;
         let budget = REPAIRED_A_MESSAGE * cx.limits.step;
         let has_finished = top.work(self.is_final, budget, &mut |to, news| {
-            for_middles.add(to, news, enough).into_iter().for_each(|it| send(to, it));
+            *is_awaited = true;
+            of_top.add(to, news, (enough, below), outbox);
         });
-        if has_finished && self.is_final {
-            for_middles.drain().for_each(|(to, news)| send(to, news));
-            outbox.extend(take(waiting).into_iter().map(|it| (middles.worker(it), Contents::End)));
+        if has_finished && self.is_final && take(is_awaited) {
+            of_top.end(below, outbox);
         }
         has_finished
     }

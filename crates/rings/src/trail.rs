@@ -13,6 +13,7 @@ use crate::forest::Tier;
 use crate::ids::{Home, Label, Slot, TOP, worker};
 use crate::look_up::Ring;
 use crate::message::Routed;
+use crate::middles::Middles;
 use crate::phase::Context;
 use crate::shard::Shard;
 
@@ -31,7 +32,7 @@ enum Step {
     Name,
     Middle(Label),
     Top(Label),
-    /// The ring's labels at the top that have yet to be expanded, and the shards' labels so far.
+    /// The ring's labels of one level of middles that have yet to be expanded, and those of the level below so far.
     Gather(Box<(Vec<Label>, Vec<Label>)>),
     Labels(Box<[Label]>),
     Scan,
@@ -54,16 +55,20 @@ impl Trail {
         Self { to, step: Step::Name }
     }
 
-    /// Goes to one middle after another, so that each worker is then sent all its labels at once.
+    /// Goes to one middle of a `level` after another, so that each worker is then sent all its labels at once.
     fn gather(
-        above: Vec<Label>,
-        mut labels: Vec<Label>,
+        level: Middles,
+        (above, mut labels): (Vec<Label>, Vec<Label>),
         cx: &Context,
         mut onward: impl FnMut(Self),
     ) {
         if let Some(next) = above.last() {
-            let to = cx.middles.worker((next % cx.middles.count) as Home);
+            let to = level.worker((next % level.count) as Home);
             return onward(Self { to, step: Step::Gather(Box::new((above, labels))) });
+        }
+        if let Some(below) = level.below(cx.middles) {
+            labels.sort_unstable_by_key(|it| it % below.count);
+            return Self::gather(below, (labels, Vec::new()), cx, onward);
         }
         let workers = cx.router.workers();
         labels.sort_unstable_by_key(|it| it % workers);
@@ -97,28 +102,33 @@ impl Trail {
                 None
             }
             Step::Middle(label) => {
-                let mut labels = Vec::new();
-                match cx.middle.as_ref().expect("it was sent there").follow(label, &mut labels) {
-                    Some(above) => onward(Self { to: TOP, step: Step::Top(above) }),
-                    None => Self::gather(Vec::new(), labels, cx, onward),
+                let (middle, mut labels) = (cx.middle.as_ref().expect("it was sent there"), vec![]);
+                let (level, next) = (middle.level(), middle.level().above());
+                match middle.follow(label, &mut labels) {
+                    Some(it) if level.is_last() => onward(Self { to: TOP, step: Step::Top(it) }),
+                    Some(it) => {
+                        onward(Self { to: next.worker(next.home_of(it)), step: Step::Middle(it) })
+                    }
+                    None => Self::gather(level, (Vec::new(), labels), cx, onward),
                 }
                 None
             }
             Step::Top(label) => {
                 let (top, mut above) = (cx.top.as_ref().expect("it was sent there"), Vec::new());
                 top.labels_with(label, |it| above.push(it));
-                above.sort_unstable_by_key(|it| it % cx.middles.count);
-                Self::gather(above, Vec::new(), cx, onward);
+                above.sort_unstable_by_key(|it| it % cx.middles.last().count);
+                Self::gather(cx.middles.last(), (above, Vec::new()), cx, onward);
                 None
             }
             Step::Gather(lists) => {
                 let (middle, (mut above, mut labels)) =
                     (cx.middle.as_ref().expect("it was sent there"), *lists);
-                let own = above.last().map(|it| it % cx.middles.count);
-                while let Some(label) = above.pop_if(|it| Some(*it % cx.middles.count) == own) {
+                let level = middle.level();
+                let own = above.last().map(|it| it % level.count);
+                while let Some(label) = above.pop_if(|it| Some(*it % level.count) == own) {
                     middle.expand(label, &mut labels);
                 }
-                Self::gather(above, labels, cx, onward);
+                Self::gather(level, (above, labels), cx, onward);
                 None
             }
             Step::Labels(labels) => {

@@ -50,7 +50,7 @@ struct Derived {
     /// What waits to be handled: shards' reports, ghosts' labels, and the top's news.
     reports: VecDeque<Vec<ToTop>>,
     labels: Vec<(Label, Label, u32)>,
-    news: Vec<FromTop>,
+    news: Vec<(Home, Vec<FromTop>)>,
 }
 
 /// What a middle sends, besides verdicts.
@@ -66,8 +66,10 @@ pub struct Out {
 impl SavedMiddle {
     /// Every worker declares the state, and few use it.
     pub fn new(scope: &Scope, middles: Middles, bounds: Bounds) -> Self {
+        let own = middles.on(scope.worker().0 as Home);
+        let middles = own.map_or(middles, |it| it.0);
         Self {
-            me: middles.on(scope.worker().0 as Home),
+            me: own.map(|it| it.1),
             middles,
             giant: bounds.giant,
             forest: SavedForest::new(scope, "middle", bounds),
@@ -116,6 +118,10 @@ impl SavedMiddle {
 }
 
 impl Middle<'_> {
+    pub fn level(&self) -> Middles {
+        self.saved.middles
+    }
+
     /// Call it as an epoch opens.
     pub fn open(&mut self, sweep: usize, epoch: u64) {
         self.derived.sharing.begin_epoch();
@@ -123,7 +129,7 @@ impl Middle<'_> {
     }
 
     /// This and the next two only queue their messages, for [`Self::work`].
-    pub fn hear_from_shard(&mut self, reports: Vec<ToTop>) {
+    pub fn hear_from_below(&mut self, reports: Vec<ToTop>) {
         self.derived.reports.push_back(reports);
     }
 
@@ -131,8 +137,8 @@ impl Middle<'_> {
         self.derived.labels.extend(labels);
     }
 
-    pub fn hear_from_top(&mut self, news: Vec<FromTop>) {
-        self.derived.news.extend(news);
+    pub fn hear_from_above(&mut self, from: Home, news: Vec<FromTop>) {
+        self.derived.news.push((from, news));
     }
 
     /// Works until the budget is spent, and returns whether nothing is left to do for now.
@@ -220,8 +226,8 @@ impl Middle<'_> {
     fn pass_news_on(&mut self, tell: &mut impl FnMut(Home, FromTop)) {
         let (Derived { sharing, relay, news, .. }, count) =
             (&mut *self.derived, self.saved.middles.count);
-        self.verdicts.hear(news, (0, count), &mut ());
-        for news in news.drain(..) {
+        news.iter().for_each(|(from, news)| self.verdicts.hear(news, (*from, count), &mut ()));
+        for news in news.drain(..).flat_map(|it| it.1) {
             match news {
                 FromTop::Verdict { label, .. } => {
                     relay.hear_of(label / count, sharing.tree_of_port(label / count))

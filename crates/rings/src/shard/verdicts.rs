@@ -23,13 +23,13 @@ const GIANT: u32 = u32::MAX;
 #[derive(Clone)]
 pub struct SavedVerdicts {
     by_port: Column<Cell>,
-    giants: State<u32, (Ring, u8)>,
+    giants: State<u32, (Ring, u32)>,
 }
 
 pub struct Verdicts<'a> {
     by_port: Cells<'a, Cell>,
     /// By alias: its ring, and a bit for each middle that has told of it.
-    giants: Locked<'a, u32, (Ring, u8)>,
+    giants: Locked<'a, u32, (Ring, u32)>,
 }
 
 impl Cell {
