@@ -39,21 +39,29 @@ impl Middles {
             let count = (workers / workers_each).min(most).min(unused);
             if workers / workers_each < FEWEST || count < 2 { 0 } else { count }
         };
-        let heavy = limits.heavy;
         match count(limits.workers_a_middle, limits.middles, workers - 1) {
-            0 => Self { count: 1, workers, first: TOP.into(), next: 0, heavy },
+            0 => Self::top(workers),
             own => {
                 let unused = workers - 1 - own;
                 let next = count(limits.workers_a_second_middle, limits.second_middles, unused);
-                Self { count: own, workers, first: 1, next, heavy }
+                Self { count: own, workers, first: 1, next, heavy: limits.heavy }
             }
         }
     }
 
+    /// A single forest on the top's worker, to which so many `workers` report.
+    pub fn top(workers: u32) -> Self {
+        Self { count: 1, workers, first: TOP.into(), next: 0, heavy: u32::MAX }
+    }
+
     /// The level that hears of these middles' own trees.
     pub fn above(self) -> Self {
-        let first = if self.next == 0 { TOP.into() } else { self.first + self.count };
-        Self { count: self.next.max(1), workers: self.count, first, next: 0, ..self }
+        match self.next {
+            0 => Self::top(self.count),
+            count => {
+                Self { count, workers: self.count, first: self.first + self.count, next: 0, ..self }
+            }
+        }
     }
 
     /// Whether the top is the next level.

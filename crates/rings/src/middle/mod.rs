@@ -4,6 +4,7 @@
 //! is another middle. A tree that shares no label is a whole ring, and the middle tells its labels so. Any other has a
 //! label of its own at the top, whose verdict the middle passes on. So the shards see a top, and the top sees shards.
 
+mod ghost_slots;
 mod holders;
 mod relay;
 mod work;

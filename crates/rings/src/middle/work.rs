@@ -6,10 +6,11 @@ use std::sync::Arc;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tidewater_dataflow::{Cells, Column, Scope};
 
+use super::ghost_slots::GhostSlots;
 use super::relay::{Relay, View};
-use crate::fetch::GROUP;
+use crate::fetch::{GROUP, push_if};
 use crate::forest::{Bounds, Forest, SavedForest, Tier};
-use crate::ids::{Home, Label};
+use crate::ids::{ABSENT, Home, Label};
 use crate::middles::Middles;
 use crate::shard::{GhostLabels, SavedGhostLabels, SavedVerdicts, Sharing, Verdicts};
 use crate::top::{Batch, FromTop, Labels, Slots, ToTop};
@@ -24,6 +25,8 @@ pub struct SavedMiddle {
     giant: u64,
     forest: SavedForest,
     pages: Column<u32>,
+    /// By slot, the label that a ghost last had there.
+    names: Column<Label>,
     ghosts: SavedGhostLabels,
     verdicts: SavedVerdicts,
     derived: Arc<Mutex<Option<Derived>>>,
@@ -34,6 +37,7 @@ pub struct Middle<'a> {
     saved: &'a SavedMiddle,
     forest: Forest<'a>,
     pages: Cells<'a, u32>,
+    names: Cells<'a, Label>,
     ghosts: GhostLabels<'a>,
     /// What the top has said of this middle's own labels.
     verdicts: Verdicts<'a>,
@@ -44,6 +48,7 @@ pub struct Middle<'a> {
 struct Derived {
     generation: u64,
     slots: Slots,
+    ghost_slots: GhostSlots,
     sharing: Sharing,
     relay: Relay,
     batch: Batch,
@@ -74,6 +79,7 @@ impl SavedMiddle {
             giant: bounds.giant,
             forest: SavedForest::new(scope, "middle", bounds),
             pages: scope.column("middle pages"),
+            names: scope.column("middle names of ghosts"),
             ghosts: SavedGhostLabels::new(scope, "middle", middles.count),
             verdicts: SavedVerdicts::new(scope, "middle"),
             derived: Arc::default(),
@@ -85,7 +91,8 @@ impl SavedMiddle {
         let me = self.me?;
         let (mut derived, forest, pages) =
             (self.derived.lock(), self.forest.lock(), self.pages.lock());
-        let (ghosts, verdicts) = (self.ghosts.lock(), self.verdicts.lock());
+        let (names, ghosts, verdicts) =
+            (self.names.lock(), self.ghosts.lock(), self.verdicts.lock());
         let (generation, middles) = (forest.generation(), self.middles);
         derived.take_if(|it| it.generation != generation);
         let derived = MutexGuard::map(derived, |it| {
@@ -93,7 +100,8 @@ impl SavedMiddle {
                 let (batch, reports, labels, news) = Default::default();
                 Derived {
                     generation,
-                    slots: Slots::of(&pages, middles.workers),
+                    slots: Slots::of(Labels::new(&pages, middles)),
+                    ghost_slots: GhostSlots::of(&forest, Labels::new(&pages, middles), &names),
                     sharing: Sharing::of(&forest, &ghosts, me, middles.above(), self.giant),
                     relay: Relay::of(self.view(&forest, &pages, &verdicts)),
                     batch,
@@ -103,7 +111,7 @@ impl SavedMiddle {
                 }
             })
         });
-        Some(Middle { me, saved: self, forest, pages, ghosts, verdicts, derived })
+        Some(Middle { me, saved: self, forest, pages, names, ghosts, verdicts, derived })
     }
 
     fn view<'a, 'f>(
@@ -112,7 +120,7 @@ impl SavedMiddle {
         pages: &'a [u32],
         verdicts: &'a Verdicts<'f>,
     ) -> View<'a, 'f> {
-        let labels = Labels { pages, workers: self.middles.workers };
+        let labels = Labels::new(pages, self.middles);
         View { forest, labels, verdicts, middles: self.middles.count }
     }
 }
@@ -161,18 +169,20 @@ impl Middle<'_> {
         }
         if self.forest.needs_repair() || self.derived.sharing.has_news() {
             out.has_repaired = true;
-            let Derived { sharing, relay, .. } = &mut *self.derived;
+            let Derived { sharing, relay, ghost_slots, .. } = &mut *self.derived;
             if !self.forest.repair(&mut budget, relay) {
                 return false;
             }
-            let labels = Labels { pages: &self.pages, workers: self.saved.middles.workers };
-            let mut tell_home =
-                |to, slot, _, old, new| out.labels.push((to, (labels.label(slot), old, new)));
+            let mut tell_home = |to, slot, _, old, new| {
+                out.labels.push((to, (self.names[slot as usize], old, new)));
+                push_if(&mut ghost_slots.doubted, new == ABSENT, slot);
+            };
             sharing.publish(
                 (&mut self.forest, &self.ghosts),
                 relay,
                 (&mut tell_home, &mut out.reports),
             );
+            ghost_slots.free_unused(&self.forest, &self.names);
         }
         self.pass_news_on(tell);
         self.derived.reports.is_empty() && self.derived.labels.is_empty()
@@ -187,34 +197,34 @@ impl Middle<'_> {
     }
 
     fn apply(&mut self, reports: &[ToTop]) {
-        let Derived { slots, batch, .. } = &mut *self.derived;
-        let first = self.forest.graph().len().max(1);
-        batch.add(reports, slots, &mut self.pages, &mut self.forest);
-        self.mark_ghosts(first);
-        let Derived { batch, relay, .. } = &mut *self.derived;
+        let Derived { slots, ghost_slots, batch, relay, .. } = &mut *self.derived;
+        for group in reports.chunks(GROUP) {
+            for report in group {
+                // The label of the worker that reports is at home here, unless it is heavy.
+                if let ToTop::Edge { b, .. } = *report {
+                    ghost_slots.prefetch(b);
+                }
+            }
+            batch.add(group, |label| match self.saved.middles.home_of(label) {
+                home if home == self.me => {
+                    slots.get_or_add(label, &mut self.pages, &mut self.forest)
+                }
+                home => {
+                    let columns = (&mut self.pages, &mut self.names);
+                    ghost_slots.get_or_add((label, home), columns, &mut self.forest)
+                }
+            });
+        }
         batch.weigh(&mut self.forest, self.saved.giant, relay);
         batch.link(&mut self.forest, relay);
     }
 
-    /// Gives the slots from `first` on their homes. A slot keeps its label, and a label its home, for ever.
-    fn mark_ghosts(&mut self, first: u32) {
-        let labels = Labels { pages: &self.pages, workers: self.saved.middles.workers };
-        for slot in first..self.forest.graph().len() {
-            let home =
-                Some(self.saved.middles.home_of(labels.label(slot))).filter(|&it| it != self.me);
-            self.forest.update(slot, &mut (), |it| it.set_home(home));
-        }
-    }
-
     fn apply_labels(&mut self) {
-        let (first, Derived { slots, labels, .. }) =
-            (self.forest.graph().len().max(1), &mut *self.derived);
+        let Derived { slots, labels, sharing, relay, .. } = &mut *self.derived;
         let slot = |(label, old, new)| {
             (slots.get_or_add(label, &mut self.pages, &mut self.forest), (old, new))
         };
         let labels = Vec::from_iter(labels.drain(..).map(slot));
-        self.mark_ghosts(first);
-        let Derived { sharing, relay, .. } = &mut *self.derived;
         for group in labels.chunks(GROUP) {
             sharing.prefetch_all(&self.forest, &self.ghosts, group.iter().map(|it| it.0));
             for &(slot, change) in group {
@@ -269,9 +279,9 @@ impl Middle<'_> {
     }
 
     fn list(&self, tier: Tier, tree: u32, labels: &mut Vec<Label>) {
-        let (mut slots, workers) = (Vec::new(), self.saved.middles.workers);
+        let (mut slots, names) = (Vec::new(), Labels::new(&self.pages, self.saved.middles));
         self.forest.ring_members(tier, tree, &mut slots);
         slots.retain(|&it| self.forest.graph().at(it).home().is_none());
-        labels.extend(slots.into_iter().map(|it| Labels { pages: &self.pages, workers }.label(it)));
+        labels.extend(slots.into_iter().map(|it| names.label(it)));
     }
 }

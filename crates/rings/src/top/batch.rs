@@ -1,11 +1,9 @@
 //! Applies some reports to a forest of labels, in an order that lets their memory be fetched ahead.
 
-use tidewater_dataflow::Cells;
-
 use super::messages::ToTop;
-use super::slots::Slots;
 use crate::fetch::push_if;
 use crate::forest::{Forest, Totals, Witness};
+use crate::ids::{Label, Slot};
 
 /// So many messages are prefetched together.
 const GROUP: usize = 128;
@@ -19,21 +17,14 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn add(
-        &mut self,
-        messages: &[ToTop],
-        slots: &mut Slots,
-        pages: &mut Cells<u32>,
-        forest: &mut Forest,
-    ) {
+    pub fn add(&mut self, messages: &[ToTop], mut slot_of: impl FnMut(Label) -> Slot) {
         for message in messages {
             match *message {
                 ToTop::Totals { label, totals } => {
-                    self.weighed.push((slots.get_or_add(label, pages, forest), totals));
+                    self.weighed.push((slot_of(label), totals));
                 }
                 ToTop::Edge { a, b, delta } => {
-                    let a = slots.get_or_add(a, pages, forest);
-                    let edge = (a, slots.get_or_add(b, pages, forest), delta);
+                    let edge = (slot_of(a), slot_of(b), delta);
                     push_if(&mut self.added, delta > 0, edge);
                     push_if(&mut self.removed, delta < 0, edge);
                 }

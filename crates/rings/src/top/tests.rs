@@ -12,6 +12,7 @@ use crate::forest::audit::audit;
 use crate::forest::trial::{self, Links, any_budget, term, tiny_bounds, total};
 use crate::forest::{Bounds, Totals};
 use crate::look_up::Ring;
+use crate::middles::Middles;
 
 /// What the shards have said and heard.
 #[derive(Clone, Default)]
@@ -111,7 +112,7 @@ fn verdicts_equal_a_union_find_with_any_budget() {
             (0..4 << random.u8(..8)).map(|it| (workers + 7 * it + random.u32(..7), Totals::NONE));
         let model = Model { workers, labels: labels.collect(), ..Model::default() };
         trial::run(seed, model, move |scope| {
-            let saved = SavedTop::new(scope, workers, bounds);
+            let saved = SavedTop::new(scope, Middles::top(workers), bounds);
             move |model: &mut Model, epoch, random: &mut Rng, breaks_off| {
                 model.begin();
                 saved.lock().open(random.usize(..3), epoch);
@@ -137,7 +138,8 @@ fn verdicts_equal_a_union_find_with_any_budget() {
 
 fn with_top(test: fn(&mut Top, &mut Model)) {
     let dataflow = move |scope: &Scope| {
-        let saved = SavedTop::new(scope, 4, Bounds { small: 32, full: 1 << 19, giant: 256 });
+        let saved =
+            SavedTop::new(scope, Middles::top(4), Bounds { small: 32, full: 1 << 19, giant: 256 });
         scope.epochs().inspect(move |_, ()| {
             test(&mut saved.lock(), &mut Model { workers: 4, ..Model::default() })
         });

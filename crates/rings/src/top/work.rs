@@ -11,6 +11,7 @@ use super::messages::{FromTop, ToTop};
 use super::slots::{Labels, Slots};
 use super::verdicts::Verdicts;
 use crate::forest::{Bounds, Forest, SavedForest, Tier};
+use crate::middles::Middles;
 
 /// Before the close, a repair waits until it has a message for so many of the vertices that the last one placed.
 const PLACED_A_MESSAGE: u64 = 2;
@@ -19,7 +20,7 @@ const BATCH: u64 = if cfg!(test) { 20 } else { 1024 };
 
 #[derive(Clone)]
 pub struct SavedTop {
-    workers: u32,
+    level: Middles,
     giant: u64,
     forest: SavedForest,
     pages: Column<u32>,
@@ -47,20 +48,20 @@ pub struct Top<'a> {
 }
 
 impl SavedTop {
-    pub fn new(scope: &Scope, workers: u32, bounds: Bounds) -> Self {
+    pub fn new(scope: &Scope, level: Middles, bounds: Bounds) -> Self {
         // No tree of its own is open.
         let forest = SavedForest::new(scope, "top", Bounds { giant: u64::MAX, ..bounds });
         let pages = scope.column("top pages");
-        Self { workers, giant: bounds.giant, forest, pages, cache: Arc::default() }
+        Self { level, giant: bounds.giant, forest, pages, cache: Arc::default() }
     }
 
     pub fn lock(&self) -> Top<'_> {
         let (mut cache, forest, pages) = (self.cache.lock(), self.forest.lock(), self.pages.lock());
         let generation = Some(forest.generation() + pages.generation());
         if cache.generation != generation {
-            let labels = Labels { pages: &pages, workers: self.workers };
+            let labels = Labels::new(&pages, self.level);
             let verdicts = Verdicts::of(&forest, labels, self.giant);
-            let slots = Slots::of(&pages, self.workers);
+            let slots = Slots::of(labels);
             *cache = Cache { generation, slots, verdicts, ..Cache::default() };
         }
         Top { saved: self, forest, pages, cache }
@@ -123,7 +124,7 @@ impl<'a> Top<'a> {
     }
 
     fn tell(&mut self, budget: &mut usize, out: &mut impl FnMut(u16, FromTop)) -> Option<()> {
-        let labels = Labels { pages: &self.pages, workers: self.saved.workers };
+        let labels = Labels::new(&self.pages, self.saved.level);
         self.cache.verdicts.go_on(&mut self.forest, labels, budget, out)
     }
 
@@ -140,7 +141,7 @@ impl<'a> Top<'a> {
     /// Messages of one kind are applied together, so that the processor can foresee more branches.
     fn apply(&mut self, messages: &[ToTop]) {
         let Cache { slots, batch, verdicts, heard, .. } = &mut *self.cache;
-        batch.add(messages, slots, &mut self.pages, &mut self.forest);
+        batch.add(messages, |it| slots.get_or_add(it, &mut self.pages, &mut self.forest));
         batch.weigh(&mut self.forest, self.saved.giant, verdicts);
         batch.link(&mut self.forest, verdicts);
         *heard += messages.len() as u64;
@@ -159,8 +160,7 @@ impl<'a> Top<'a> {
     /// Calls `each` with every label of the ring that has this one. The epoch's verdicts must have been sent.
     pub fn labels_with(&self, label: u32, each: impl FnMut(u32)) {
         let tree = self.cache.slots.get(label).map_or(0, |it| self.forest.graph().at(it).tree);
-        let (labels, mut slots) =
-            (Labels { pages: &self.pages, workers: self.saved.workers }, vec![]);
+        let (labels, mut slots) = (Labels::new(&self.pages, self.saved.level), vec![]);
         if tree != 0 {
             self.forest.ring_members(Tier::Lower, tree, &mut slots);
         }

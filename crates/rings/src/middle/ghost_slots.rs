@@ -1,0 +1,74 @@
+//! The slots of a middle's ghosts. A ghost has one only while it has an edge, so at a cut any without edges are free.
+
+use tidewater_dataflow::Cells;
+
+use crate::forest::Forest;
+use crate::ids::{Home, Label, Slot};
+use crate::table::Table;
+use crate::top::{Labels, Slots};
+
+pub struct GhostSlots {
+    by_label: Table<Slot>,
+    free: Vec<Slot>,
+    /// Among these is every ghost that has no edge.
+    pub doubted: Vec<Slot>,
+}
+
+impl GhostSlots {
+    /// `names` has the label that each slot for ghosts last had.
+    pub fn of(forest: &Forest, labels: Labels, names: &[Label]) -> Self {
+        let mut it = Self { by_label: Table::new(0), free: Vec::new(), doubted: Vec::new() };
+        for slot in labels.of_ghosts() {
+            match forest.graph().at(slot).has_ends() {
+                true => it.by_label.set(names[slot as usize].into(), slot),
+                false => it.free.push(slot),
+            }
+        }
+        it
+    }
+
+    #[inline]
+    pub fn prefetch(&self, label: Label) {
+        self.by_label.prefetch(label.into());
+    }
+
+    #[inline]
+    pub fn get_or_add(
+        &mut self,
+        (label, home): (Label, Home),
+        (pages, names): (&mut Cells<u32>, &mut Cells<Label>),
+        forest: &mut Forest,
+    ) -> Slot {
+        if let slot @ 1.. = self.by_label.get(label.into()) {
+            return slot;
+        }
+        if self.free.is_empty() {
+            let slots = Slots::add_ghosts(pages, forest);
+            names.push_zeros(slots.end - names.len() as u32);
+            self.free.extend(slots.rev());
+        }
+        if let Some(&soon) = self.free.iter().rev().nth(8) {
+            forest.graph().prefetch_to_write(soon);
+            names.prefetch_to_write(soon);
+        }
+        let slot = self.free.pop().expect("a page has been added");
+        *names.at_mut(slot) = label;
+        forest.update(slot, &mut (), |it| it.set_home(Some(home)));
+        self.by_label.set(label.into(), slot);
+        self.doubted.push(slot);
+        slot
+    }
+
+    /// Frees the ghosts that have no edge. Their homes must have been told of that.
+    pub fn free_unused(&mut self, forest: &Forest, names: &[Label]) {
+        self.doubted.retain(|&it| !forest.graph().at(it).has_ends());
+        self.doubted.iter().for_each(|&it| self.prefetch(names[it as usize]));
+        for slot in self.doubted.drain(..) {
+            let label = names[slot as usize].into();
+            if self.by_label.get(label) == slot {
+                self.by_label.remove(label);
+                self.free.push(slot);
+            }
+        }
+    }
+}
