@@ -18,14 +18,12 @@ use crate::middles::Middles;
 use crate::phase::{Context, Phase, Routed};
 use crate::top::{FromTop, ToTop};
 
-/// Verdicts are sent when they are a worker's share of so many, or the epoch has no more.
-const VERDICTS: usize = 1 << 15;
+/// Verdicts are sent when there are a step's worth. After the close they wait for so many times more, since each level
+/// that they go down delays the barrier by a hop.
+const AFTER_THE_CLOSE: usize = 4;
 
-/// After the close they wait for so many times more, since each level that they go down delays the barrier by a hop.
-const AFTER_THE_CLOSE: usize = 16;
-
-/// The most reports in a parcel.
-const REPORTS: usize = 4096;
+/// The most reports or verdicts in a parcel.
+const PARCEL: usize = 4096;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Parcel {
@@ -84,43 +82,40 @@ pub struct Solve {
     heard: VecDeque<(Home, Vec<FromTop>)>,
 }
 
-/// Verdicts by recipient, until they are worth a parcel. The recipients are a level of middles, or else the shards.
+/// Verdicts by recipient, until they are worth sending. The recipients are a level of middles, or else the shards.
 #[derive(Default)]
 struct Gathered(Vec<Vec<FromTop>>);
 
 type Outbox = Vec<(Home, Contents)>;
 
 impl Gathered {
-    /// Sends those for `to`, if they are now `enough`.
     #[inline]
-    fn add(
-        &mut self,
-        to: Home,
-        news: FromTop,
-        (enough, level): (usize, Option<Middles>),
-        outbox: &mut Outbox,
-    ) {
-        self.0.resize_with(self.0.len().max(usize::from(to) + 1), Vec::new);
-        let gathered = &mut self.0[usize::from(to)];
-        gathered.push(news);
-        if gathered.len() >= enough {
-            outbox.push(Self::parcel(level, to, take(gathered)));
+    fn add(&mut self, to: Home, news: FromTop) {
+        if self.0.len() <= usize::from(to) {
+            self.0.resize_with(usize::from(to) + 1, Vec::new);
+        }
+        self.0[usize::from(to)].push(news);
+    }
+
+    /// Sends them all, if they are `enough`.
+    fn send(&mut self, enough: usize, level: Option<Middles>, outbox: &mut Outbox) {
+        if self.0.iter().map(Vec::len).sum::<usize>() < enough {
+            return;
+        }
+        for (to, gathered) in (0..).zip(&mut self.0) {
+            outbox.extend(gathered.chunks(PARCEL).map(|it| match level {
+                Some(level) => (level.worker(to), Contents::Downward(it.to_vec())),
+                None => (to, Contents::Verdicts(it.to_vec())),
+            }));
+            gathered.clear();
         }
     }
 
     /// Sends the rest, and tells every middle that those were the last.
     fn end(&mut self, level: Option<Middles>, outbox: &mut Outbox) {
-        let rest = (0..).zip(self.0.drain(..)).filter(|it| !it.1.is_empty());
-        outbox.extend(rest.map(|(to, news)| Self::parcel(level, to, news)));
+        self.send(0, level, outbox);
         if let Some(level) = level {
             outbox.extend((0..level.count as Home).map(|it| (level.worker(it), Contents::End)));
-        }
-    }
-
-    fn parcel(level: Option<Middles>, to: Home, news: Vec<FromTop>) -> (Home, Contents) {
-        match level {
-            Some(level) => (level.worker(to), Contents::Downward(news)),
-            None => (to, Contents::Verdicts(news)),
         }
     }
 }
@@ -153,14 +148,13 @@ impl Solve {
             shares[usize::from(middle)].push(report);
         }
         for (middle, share) in (0..).zip(shares) {
-            let parcels = share.chunks(REPORTS).map(|it| Contents::Reports(it.to_vec()));
+            let parcels = share.chunks(PARCEL).map(|it| Contents::Reports(it.to_vec()));
             self.outbox.extend(parcels.map(|it| (middles.worker(middle), it)));
         }
     }
 
     fn enough_verdicts(&self, cx: &Context) -> usize {
-        let enough = VERDICTS.div_ceil(cx.router.workers() as usize).min(cx.limits.step);
-        if self.has_closed { AFTER_THE_CLOSE * enough } else { enough }
+        cx.limits.step * if self.has_closed { AFTER_THE_CLOSE } else { 1 }
     }
 
     fn unpack(&mut self, from: Home, contents: Contents, cx: &mut Context) {
@@ -189,13 +183,14 @@ impl Solve {
         let Some(middle) = &mut cx.middle else { return true };
         let Self { outbox, of_middle, .. } = self;
         let (level, below) = (middle.level(), middle.level().below(cx.middles));
-        let tell = &mut |to, news| of_middle.add(to, news, (enough, below), outbox);
+        let tell = &mut |to, news| of_middle.add(to, news);
         let has_finished = middle.work(REPAIRED_A_MESSAGE * cx.limits.step, &mut out, tell);
         if has_finished && self.ends == level.above().count {
             self.ends = 0;
             middle.finish(tell);
             of_middle.end(below, outbox);
         }
+        of_middle.send(enough, below, outbox);
         out.labels.sort_by_key(|it| it.0);
         for labels in out.labels.chunk_by(|a, b| a.0 == b.0) {
             let contents = Contents::Labels(labels.iter().map(|it| it.1).collect());
@@ -206,7 +201,7 @@ impl Solve {
             outbox.push((TOP, Contents::Upward(Vec::new())));
         }
         if reaches_top {
-            let parcels = out.reports.chunks(REPORTS);
+            let parcels = out.reports.chunks(PARCEL);
             outbox.extend(parcels.map(|it| (TOP, Contents::Upward(it.to_vec()))));
         } else {
             self.report(out.reports, level.above());
@@ -222,8 +217,9 @@ impl Solve {
         let budget = REPAIRED_A_MESSAGE * cx.limits.step;
         let has_finished = top.work(self.is_final, budget, &mut |to, news| {
             *is_awaited = true;
-            of_top.add(to, news, (enough, below), outbox);
+            of_top.add(to, news);
         });
+        of_top.send(enough, below, outbox);
         if has_finished && self.is_final && take(is_awaited) {
             of_top.end(below, outbox);
         }

@@ -106,12 +106,10 @@ impl Relay {
         }
     }
 
-    /// Tells the labels what has changed. The forest must have been repaired and published.
-    pub fn tell(&mut self, view: View, out: &mut impl FnMut(Home, FromTop)) {
+    /// Notes the trees that have got a label. Call it whenever the forest has been published.
+    pub fn await_verdicts(&mut self, view: View) {
         let forest = view.forest;
-        self.slots.resize(forest.graph().len() as usize, Told::default());
         for tier in [Tier::Lower, Tier::Upper] {
-            self.trees[tier as usize].resize(forest.trees(tier).len(), None);
             for trees in self.unlabelled[tier as usize].chunks(BURST) {
                 trees.iter().for_each(|&it| forest.prefetch_tree(tier, it));
                 for port in trees.iter().map(|&it| forest.tree(tier, it).label / view.middles) {
@@ -121,6 +119,20 @@ impl Relay {
                 }
             }
             self.changed_trees[tier as usize].append(&mut self.unlabelled[tier as usize]);
+        }
+    }
+
+    /// How many changes [`Self::tell`] has to look at.
+    pub fn untold(&self) -> usize {
+        self.changed_trees.iter().chain(&self.changed_slots).map(Vec::len).sum()
+    }
+
+    /// Tells the labels what has changed. The forest must have been repaired and published.
+    pub fn tell(&mut self, view: View, out: &mut impl FnMut(Home, FromTop)) {
+        let forest = view.forest;
+        self.slots.resize(forest.graph().len() as usize, Told::default());
+        for tier in [Tier::Lower, Tier::Upper] {
+            self.trees[tier as usize].resize(forest.trees(tier).len(), None);
         }
         let mut lower = std::mem::take(&mut self.changed_trees[LOWER]);
         for tree in std::mem::take(&mut self.changed_trees[UPPER]) {

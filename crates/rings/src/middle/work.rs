@@ -8,7 +8,7 @@ use tidewater_dataflow::{Cells, Column, Scope};
 
 use super::ghost_slots::GhostSlots;
 use super::relay::{Relay, View};
-use crate::fetch::{GROUP, push_if};
+use crate::fetch::{BURST, GROUP, push_if};
 use crate::forest::{Bounds, Forest, SavedForest, Tier};
 use crate::ids::{ABSENT, Home, Label};
 use crate::middles::Middles;
@@ -17,6 +17,8 @@ use crate::top::{Batch, FromTop, Labels, Slots, ToTop};
 
 /// A message takes about as much of a budget as so many vertices of a repair do.
 const MESSAGE: usize = 4;
+/// While reports wait they come first, since they may outdate any verdict. But no more changes than this stay untold.
+const UNTOLD: usize = if cfg!(test) { 20 } else { 1 << 17 };
 
 #[derive(Clone)]
 pub struct SavedMiddle {
@@ -183,9 +185,15 @@ impl Middle<'_> {
                 (&mut tell_home, &mut out.reports),
             );
             ghost_slots.free_unused(&self.forest, &self.names);
+            relay.await_verdicts(self.saved.view(&self.forest, &self.pages, &self.verdicts));
         }
-        self.pass_news_on(tell);
-        self.derived.reports.is_empty() && self.derived.labels.is_empty()
+        self.hear_news();
+        let Derived { relay, reports, labels, .. } = &mut *self.derived;
+        let has_finished = reports.is_empty() && labels.is_empty();
+        if has_finished || relay.untold() >= UNTOLD {
+            relay.tell(self.saved.view(&self.forest, &self.pages, &self.verdicts), tell);
+        }
+        has_finished
     }
 
     /// Call it when the top has said all that it will in this epoch, and that has been worked on.
@@ -233,20 +241,22 @@ impl Middle<'_> {
         }
     }
 
-    fn pass_news_on(&mut self, tell: &mut impl FnMut(Home, FromTop)) {
+    fn hear_news(&mut self) {
         let (Derived { sharing, relay, news, .. }, count) =
             (&mut *self.derived, self.saved.middles.count);
-        news.iter().for_each(|(from, news)| self.verdicts.hear(news, (*from, count), &mut ()));
-        for news in news.drain(..).flat_map(|it| it.1) {
-            match news {
-                FromTop::Verdict { label, .. } => {
-                    relay.hear_of(label / count, sharing.tree_of_port(label / count))
+        for (from, news) in news.drain(..) {
+            self.verdicts.hear(&news, (from, count), &mut ());
+            for burst in news.chunks(BURST) {
+                let port = |it: &FromTop| it.label().map(|label| label / count);
+                burst.iter().filter_map(port).for_each(|it| sharing.prefetch_port(it));
+                for news in burst {
+                    port(news).inspect(|&it| relay.hear_of(it, sharing.tree_of_port(it)));
+                    if let FromTop::Giant(giant) = *news {
+                        relay.holders.hear(giant);
+                    }
                 }
-                FromTop::Giant(giant) => relay.holders.hear(giant),
-                FromTop::Forget { .. } => {}
             }
         }
-        relay.tell(self.saved.view(&self.forest, &self.pages, &self.verdicts), tell);
     }
 
     /// The change since the last call in the digest of the rings that are whole here.

@@ -1,5 +1,6 @@
 //! Which tree has each of a worker's ports, and which ports of each [class](crate::middles) are free.
 
+use crate::fetch::prefetch;
 use crate::forest::{Forest, Tier};
 use crate::ids::FIRST_PORT;
 use crate::middles::Middles;
@@ -33,6 +34,11 @@ impl Ports {
     /// No later port is in use.
     pub fn len(&self) -> u32 {
         self.trees.len() as u32
+    }
+
+    #[inline]
+    pub fn prefetch(&self, port: u32) {
+        prefetch(&self.trees, port as usize);
     }
 
     pub fn tree(&self, port: u32) -> Option<(Tier, u32)> {

@@ -75,6 +75,11 @@ impl Sharing {
         self.ports.tree(port)
     }
 
+    #[inline]
+    pub fn prefetch_port(&self, port: u32) {
+        self.ports.prefetch(port);
+    }
+
     pub fn ports(&self) -> u32 {
         self.ports.len()
     }

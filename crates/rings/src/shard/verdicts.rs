@@ -91,10 +91,7 @@ impl Verdicts<'_> {
         witness: &mut impl Witness,
     ) {
         for group in news.chunks(GROUP) {
-            let cell = |it: &FromTop| match *it {
-                FromTop::Verdict { label, .. } => self.by_port.get((label / workers) as usize),
-                _ => None,
-            };
+            let cell = |it: &FromTop| self.by_port.get((it.label()? / workers) as usize);
             tidewater_dataflow::prefetch(group.iter().filter_map(cell));
             group.iter().for_each(|&it| self.hear_one(it, (from, workers), witness));
         }

@@ -1,6 +1,9 @@
 //! What the top hears and says. A label is `port * workers + worker`.
 
+use std::io;
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_dataflow::varint;
 
 use crate::forest::Totals;
 use crate::look_up::Ring;
@@ -15,9 +18,9 @@ pub enum ToTop {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Verdict {
-    Ring(Ring),
+    Ring(#[borsh(serialize_with = "write_ring", deserialize_with = "read_ring")] Ring),
     /// The ring of this alias.
-    Giant(u32),
+    Giant(#[borsh(serialize_with = "varint::write", deserialize_with = "varint::read")] u32),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -40,4 +43,23 @@ pub enum FromTop {
     Forget {
         alias: u32,
     },
+}
+
+impl FromTop {
+    /// The label, if this is a verdict.
+    #[inline]
+    pub fn label(&self) -> Option<u32> {
+        if let Self::Verdict { label, .. } = *self { Some(label) } else { None }
+    }
+}
+
+/// A ring in a verdict is small.
+#[inline]
+fn write_ring(ring: &Ring, writer: &mut impl io::Write) -> io::Result<()> {
+    ring.id.serialize(writer).and_then(|()| varint::write(&ring.size, writer))
+}
+
+#[inline]
+fn read_ring(reader: &mut impl io::Read) -> io::Result<Ring> {
+    Ok(Ring { id: u64::deserialize_reader(reader)?, size: varint::read(reader)? })
 }
