@@ -18,17 +18,30 @@ pub fn kind_of_text(text: &str, kinds: &[String]) -> Result<usize, String> {
     } else if kinds.is_empty() {
         return Ok(0);
     }
-    let kind = text.split_once(':').filter(|(_, value)| !value.is_empty()).map(|it| it.0);
-    kinds.iter().position(|it| Some(it.as_str()) == kind).ok_or_else(|| {
+    place_of_kind(text.as_bytes(), kinds).ok_or_else(|| {
         format!("must be KIND:VALUE with one of the kinds `{}`, not `{text}`", kinds.join(","))
     })
 }
 
+/// No kind has a colon.
+#[inline]
+fn place_of_kind(text: &[u8], kinds: &[String]) -> Option<usize> {
+    let is_of = |kind: &String| {
+        matches!(text.split_at_checked(kind.len()), Some((start, [b':', _, ..])) if start == kind.as_bytes())
+    };
+    kinds.iter().position(is_of)
+}
+
 /// The code that an id gets, unless another id has taken it.
 pub fn first_choice(text: &str, kinds: &[String]) -> Result<u64, String> {
+    kind_of_text(text, kinds).map(|_| first_choice_of_checked(text.as_bytes(), kinds))
+}
+
+/// The same, for what is known to be an id.
+pub fn first_choice_of_checked(text: &[u8], kinds: &[String]) -> u64 {
     let hash = Sha256::digest(text).first_chunk().copied().expect("it has 32 bytes");
-    let kind = kind_of_text(text, kinds)? as u64;
-    Ok(kind << HASH_BITS | u64::from_be_bytes(hash) >> (64 - HASH_BITS))
+    let kind = place_of_kind(text, kinds).unwrap_or(0) as u64;
+    kind << HASH_BITS | u64::from_be_bytes(hash) >> (64 - HASH_BITS)
 }
 
 /// What all of an id's choices share. It decides their kind and their registrar.

@@ -11,10 +11,22 @@ use crate::text_pages::{FoundText, PAGE_BITS, SavedTexts, Texts};
 
 /// The last epoch of a tenure that has not ended.
 pub const FOR_NOW: Epoch = Epoch(u64::MAX);
-/// What stands for that beside a page's number. At 100 epochs a second, it would be reached in 21 years.
-const PACKED_FOR_NOW: u64 = u64::MAX >> PAGE_BITS;
+/// Beside a page's number, the values from this one up stand for that, and each says a [`Start`]. At 100 epochs a
+/// second, it would be reached in 21 years.
+const PACKED_FOR_NOW: u64 = (1 << (64 - PAGE_BITS)) - 2 * STARTS_TOLD_APART;
+const STARTS_TOLD_APART: u64 = if cfg!(debug_assertions) { 8 } else { 1 << 16 };
 /// What an id takes in the table, with its part of the index.
 const RESIDENT_BYTES: usize = 32;
+
+/// Which of its row's ids an id is.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Place {
+    First,
+    Second,
+}
+
+/// The epoch in which a tenure began, and its id's earliest place in that epoch's rows.
+pub type Start = (Epoch, Place);
 
 /// A tenure with its text.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -50,9 +62,25 @@ pub struct Tenures<'a> {
 }
 
 impl Paged {
-    fn new(check: u64, last: Epoch, page: u32) -> Self {
+    fn new(check: u64, page: u32) -> Self {
+        Self { check, last_and_page: u64::MAX << PAGE_BITS }.in_page(page)
+    }
+
+    fn in_page(self, page: u32) -> Self {
+        Self { last_and_page: self.last_and_page >> PAGE_BITS << PAGE_BITS | u64::from(page), ..self }
+    }
+
+    fn with(self, last: u64) -> Self {
+        Self { last_and_page: last << PAGE_BITS, ..self }.in_page(self.page())
+    }
+
+    fn ending(self, last: Epoch) -> Self {
         assert!(last == FOR_NOW || last.0 < PACKED_FOR_NOW, "epochs are not so many");
-        Self { check, last_and_page: last.0 << PAGE_BITS | u64::from(page) }
+        self.with(last.0)
+    }
+
+    fn starting(self, (epoch, place): Start) -> Self {
+        self.with(PACKED_FOR_NOW + 2 * (epoch.0 % STARTS_TOLD_APART) + place as u64)
     }
 
     fn last(self) -> Epoch {
@@ -72,6 +100,13 @@ impl Found<'_> {
             Self::Paged(it) => it.last(),
             Self::Whole(it) => it.last,
         }
+    }
+
+    /// Its id's place, if it began in `epoch`. A few that are far older seem to have, too.
+    pub fn place_in(self, epoch: Epoch) -> Option<Place> {
+        let Self::Paged(it) = self else { return None };
+        let is_its = |&place: &Place| it.starting((epoch, place)).last_and_page == it.last_and_page;
+        [Place::First, Place::Second].into_iter().find(is_its)
     }
 }
 
@@ -116,24 +151,28 @@ impl Tenures<'_> {
     }
 
     /// Gives a code to the id with this `text`. Returns the tenure that it follows, if that was another id's.
-    pub fn begin(&mut self, code: u64, text: &str) -> Option<Tenure> {
-        let Some(former) = self.get(code) else {
-            self.add(code, text, FOR_NOW);
-            return None;
-        };
-        if self.is_of(former, text) {
-            self.set_last(code, |_| FOR_NOW);
-            return None;
+    pub fn begin(&mut self, code: u64, text: &str, start: Start) -> Option<Tenure> {
+        let mut followed = None;
+        if let Some(former) = self.get(code) {
+            if !self.is_of(former, text) {
+                followed = Some(Tenure { last: former.last(), text: self.text(code)?.read() });
+            } else if let Some(it) = self.paged.get_mut(&code) {
+                *it = it.starting(start);
+                return None;
+            }
+            self.remove(code);
         }
-        let former = Tenure { last: former.last(), text: self.text(code)?.read() };
-        self.remove(code);
-        self.add(code, text, FOR_NOW);
-        Some(former)
+        self.add(code, text, |it| it.starting(start));
+        followed
     }
 
     /// Ends a code's tenure with this epoch, unless it has ended already.
     pub fn end(&mut self, code: u64, epoch: Epoch) {
-        self.set_last(code, |last| last.min(epoch));
+        if let Some(it) = self.paged.get_mut(&code) {
+            *it = it.ending(it.last().min(epoch));
+        } else if let Some(it) = self.whole.get_mut(&code) {
+            it.last = it.last.min(epoch);
+        }
     }
 
     /// About what the tenures take that have ended, but not before the `oldest` epoch, going by one part.
@@ -149,7 +188,7 @@ impl Tenures<'_> {
         for code in Vec::from_iter(self.whole.part(part).map(|it| *it.0)) {
             let Tenure { text, last } = self.whole.remove(&code).expect("it was listed");
             if last >= oldest {
-                self.add(code, &text, last);
+                self.add(code, &text, |it| it.ending(last));
             }
         }
         let over = self.paged.part(part).filter(|it| it.1.last() < oldest);
@@ -157,28 +196,20 @@ impl Tenures<'_> {
         self.texts.empty_the_sparse(part, |texts, page, code, text| {
             let is_its_own = |it: &Paged| it.page() == page && it.check == texts.check_of(text);
             if let Some(old) = self.paged.get(&code).copied().filter(is_its_own) {
-                self.paged.insert(code, Paged::new(old.check, old.last(), texts.add(code, text)));
+                self.paged.insert(code, old.in_page(texts.add(code, text)));
             }
         });
     }
 
-    fn add(&mut self, code: u64, text: &str, last: Epoch) {
+    fn add(&mut self, code: u64, text: &str, dated: impl FnOnce(Paged) -> Paged) {
         let page = self.texts.add(code, text);
-        self.paged.insert(code, Paged::new(self.texts.check_of(text), last, page));
+        self.paged.insert(code, dated(Paged::new(self.texts.check_of(text), page)));
     }
 
-    fn remove(&mut self, code: u64) {
+    pub fn remove(&mut self, code: u64) {
         match self.paged.remove(&code) {
             Some(tenure) => self.texts.drop_from(tenure.page()),
             None => drop(self.whole.remove(&code)),
-        }
-    }
-
-    fn set_last(&mut self, code: u64, new: impl FnOnce(Epoch) -> Epoch) {
-        if let Some(it) = self.paged.get_mut(&code) {
-            *it = Paged::new(it.check, new(it.last()), it.page());
-        } else if let Some(it) = self.whole.get_mut(&code) {
-            it.last = new(it.last);
         }
     }
 }
@@ -207,7 +238,8 @@ mod tests {
                     (format!("{code}-{}", random.u8(..2)), tenures.get(code).is_some());
                 let former = model.insert(code, (text.clone(), FOR_NOW));
                 let former = former.filter(|it| was_kept && it.0 != text);
-                assert_eq!(tenures.begin(code, &text).map(|it| (it.text.into(), it.last)), former);
+                let followed = tenures.begin(code, &text, (epoch, Place::Second));
+                assert_eq!(followed.map(|it| (it.text.into(), it.last)), former);
             }
             let code = if epoch < Epoch(600) { random.u64(..CODES) } else { epoch.0 - 600 };
             if let Some((_, last)) = model.get_mut(&code).filter(|_| code % 8 > 0) {

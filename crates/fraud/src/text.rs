@@ -7,14 +7,13 @@ use smallvec::SmallVec;
 
 use crate::code::LONGEST_ID;
 
-/// It is encoded as a `String` is. A row is decoded on three workers, so one of a usual length, such as a kind and a
-/// UUID, needs no allocation, and its bytes are checked only when they are used.
+/// It is encoded as a `String` is. One of a usual length, such as a kind and a UUID, needs no allocation.
 #[derive(Clone, PartialEq)]
 pub struct Text(SmallVec<[u8; 56]>);
 
 impl Text {
-    pub fn as_str(&self) -> &str {
-        str::from_utf8(&self.0).expect("its batch was checked")
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
     }
 }
 

@@ -10,8 +10,8 @@
 //! | 1 | Holders send their shares of each ring that has an alert, and of each flagged ring that broke up. |
 //! | 2 | Keepers add the shares up, and store them. |
 //!
-//! The same rounds keep the counts of kinds, as [`ring_sums`]. In round 0 it also enters the new text ids, and releases
-//! those that are [`unused`].
+//! The same rounds keep the counts of kinds, as [`ring_sums`]. In round 0 it also releases the text ids that
+//! are [`unused`].
 
 mod holder;
 mod keeper;

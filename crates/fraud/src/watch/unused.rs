@@ -62,10 +62,10 @@ impl Unused {
     pub fn start(&mut self, graph: &Present) {
         (self.emptied, self.now) =
             (graph.pages_of_emptied(), (self.closed_at)(graph.epoch()).map(Timestamp));
-        self.registrar.unsettled().rows = Vec::new();
+        self.registrar.unsettled().rows = Default::default();
     }
 
-    /// Enters some new ids or sends some accounts to be checked, and returns how many, unless all is done.
+    /// Sends some accounts to be checked, and returns how many, unless all is done.
     pub fn work(&mut self, graph: &mut Present, out: &mut Vec<Message>) -> Option<usize> {
         if let Some(page) = self.emptied.next() {
             graph.emptied(page, |account| out.push(Message::Unused(account, Check::Marks(true))));
@@ -73,12 +73,10 @@ impl Unused {
         }
         let Unsettled { newcomers, candidates, .. } = &mut *self.registrar.unsettled();
         let check = |code| Message::Unused(code, Check::Marks(false));
-        let entered =
-            newcomers.enter_some(&self.registrar.register, graph.epoch(), |_, code, until| {
-                // A sighting that is in force has given it an end.
-                out.extend(self.now.is_none_or(|now| until <= now).then(|| check(code)));
-            });
-        entered.or_else(|| {
+        // A sighting that is in force has given it an end.
+        let doubtful = |(code, until)| self.now.is_none_or(|now| until <= now).then(|| check(code));
+        let taken = newcomers.take_some().map(|it| out.extend(it.into_iter().filter_map(doubtful)));
+        taken.map(|()| AT_A_TIME).or_else(|| {
             let rest = candidates.len().checked_sub(1)?.saturating_sub(AT_A_TIME);
             out.extend(candidates.drain(rest..).map(check));
             candidates.shrink_to(2 * rest);
