@@ -91,6 +91,8 @@ CASES: dict[str, Callable[[], list[list[Rows]]]] = {
     "flag pairs": lambda: [[links("pairs")], [marks("flags", "pairs")]],
     "unlink pairs": lambda: [[links("pairs")], [pairs("unlinks", "pairs")]],
     "text load pairs": lambda: [[links("pairs")]],
+    "text sight pairs": lambda: [[sightings("pairs")]],
+    "text sight others": lambda: [[sightings("pairs")], [sightings("others")]],
     "text add leaves": lambda: [[links("pairs")], [links("leaves")]],
     "text lapse pairs": lambda: [[sightings("pairs", 5)], []],
 }

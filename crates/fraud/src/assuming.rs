@@ -7,18 +7,15 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures_util::try_join;
 use tidewater::AsOf;
-use tidewater_rings::{self as rings, EndFilter, Ring};
+use tidewater_rings::{self as rings, EndFilter};
 
 use crate::code::kind_of;
 use crate::inputs::{ANY_KIND, limits_by_kind};
 use crate::pair::{HELD_WHILE_CUT, Pair};
 use crate::pieces::Pieces;
-use crate::reads::{describe, flagged_among, flagged_in};
-use crate::standing::{Counts, Muted, muted_in};
-use crate::tables::{CUT_LINKS, KINDS, LIMITS};
-
-/// An account's ring, and why the account is muted, if it is.
-pub type Standing = (Counts, Option<Muted>);
+use crate::reads::{describe, flagged_among};
+use crate::standing::{Counts, Muted, Standing, standings_of};
+use crate::tables::{CUT_LINKS, LIMITS};
 
 /// The standing of each of the `accounts`, if the `assumed` links existed in a cluster with these `kinds`. It is
 /// `None` if that would take the reading of more than about `most_links`.
@@ -35,12 +32,8 @@ pub async fn assuming<J: AsOf>(
     let all = Vec::from_iter(BTreeSet::from_iter(accounts.iter().chain(&ends).copied()));
     // It is the workers who say whether an epoch can be read, so they are asked even about nobody.
     let rings = rings::rings_of(job, if all.is_empty() { &[0] } else { &all }).await?;
-    let (counts, muted, room) = try_join!(
-        counts_of(job, &rings, kinds.len()),
-        muted_in(job, &rings),
-        room(job, kinds, ends)
-    )?;
-    let mut standings = BTreeMap::from_iter(all.into_iter().zip(counts.into_iter().zip(muted)));
+    let (found, room) = try_join!(standings_of(job, &rings, kinds.len()), room(job, kinds, ends))?;
+    let mut standings = BTreeMap::from_iter(all.into_iter().zip(found));
     let Some(tipped) = tipped(job, &standings, &pairs, room, &mut most_links).await? else {
         return Ok(None);
     };
@@ -53,26 +46,6 @@ pub async fn assuming<J: AsOf>(
         (joined.get(&own.ring.id).unwrap_or(own).clone(), *muted)
     };
     Ok(Some(accounts.iter().map(standing).collect()))
-}
-
-async fn counts_of<J: AsOf>(
-    job: &J,
-    rings: &[Ring],
-    kinds: usize,
-) -> Result<Vec<Counts>, J::Error> {
-    let is_counted = |ring: &Ring| kinds > 0 && ring.size > 1;
-    let counted = Vec::from_iter(rings.iter().filter(|it| is_counted(it)).map(|it| it.id));
-    let (flagged, by_kind) = try_join!(flagged_in(job, rings), KINDS.get(job, &counted))?;
-    let mut by_kind = by_kind.into_iter();
-    let counts = |(&ring, flagged)| {
-        let mut counts = Counts { ring, ..Counts::of(&[ring.id], flagged, kinds) };
-        if is_counted(&ring) {
-            counts.kinds = by_kind.next().flatten().unwrap_or_default().0.to_vec();
-            counts.kinds.resize(kinds, 0);
-        }
-        counts
-    };
-    Ok(rings.iter().zip(flagged).map(counts).collect())
 }
 
 /// For each of the accounts that has a limit, how many links that connect it may have beside its cut ones.

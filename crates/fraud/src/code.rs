@@ -26,9 +26,7 @@ pub fn kind_of_text(text: &str, kinds: &[String]) -> Result<usize, String> {
 /// No kind has a colon.
 #[inline]
 fn place_of_kind(text: &[u8], kinds: &[String]) -> Option<usize> {
-    let is_of = |kind: &String| {
-        matches!(text.split_at_checked(kind.len()), Some((start, [b':', _, ..])) if start == kind.as_bytes())
-    };
+    let is_of = |kind: &String| matches!(text.split_at_checked(kind.len()), Some((start, [b':', _, ..])) if start == kind.as_bytes());
     kinds.iter().position(is_of)
 }
 

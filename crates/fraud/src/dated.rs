@@ -58,13 +58,14 @@ pub struct Dated<K, V> {
 }
 
 /// A table, while one epoch writes to it.
-pub struct Writer<'a, K, V> {
+pub struct Writer<'a, K: Key, V: Record> {
     pub present: Locked<'a, K, V>,
     log: Locked<'a, u64, Page<K, V>>,
     first_page: u64,
     retention: &'a Retention,
     epoch: Epoch,
-    bytes: usize,
+    /// What its writes have replaced. They reach the log as it is dropped.
+    replaced: Vec<(K, Option<V>)>,
 }
 
 impl<K: Key, V: Record + PartialEq> Table<K, V> {
@@ -141,7 +142,7 @@ impl<K: Key, V: Record + PartialEq> Dated<K, V> {
     pub fn write(&self, epoch: Epoch) -> Writer<'_, K, V> {
         let (present, log) = (self.present.lock(), self.log.lock());
         let (first_page, retention) = (self.first_page(), &self.retention);
-        Writer { present, log, first_page, retention, epoch, bytes: 0 }
+        Writer { present, log, first_page, retention, epoch, replaced: Vec::new() }
     }
 
     /// Seals the last epoch's pages, and drops those that only reads of forgotten epochs would need.
@@ -189,7 +190,8 @@ impl<K: Key, V: Record + PartialEq> Dated<K, V> {
         Some((rows, None))
     }
 
-    fn values(&self, epoch: Epoch, keys: &[K]) -> Option<Vec<Option<V>>> {
+    /// The value of each key, unless the epoch is forgotten.
+    pub fn values(&self, epoch: Epoch, keys: &[K]) -> Option<Vec<Option<V>>> {
         let present = self.present.lock();
         let mut values: foldhash::HashMap<K, Option<V>> =
             keys.iter().map(|key| (key.clone(), present.get(key).cloned())).collect();
@@ -250,15 +252,7 @@ impl<K: Key, V: Record + PartialEq> Writer<'_, K, V> {
         let old = self.set_again(key.clone(), value);
         // Nobody can ask how things were before the first epoch.
         if self.epoch > Epoch(0) {
-            let end = self.first_page + self.log.len() as u64;
-            let has_room = |page: &Page<K, V>| matches!(page, (epoch, Writes::Open(it)) if *epoch == self.epoch && it.len() < PAGE);
-            let last = end.checked_sub(1).filter(|last| self.log.get(last).is_some_and(has_room));
-            self.bytes += size_of::<(K, Option<V>)>() + last.map_or(PAGE_BYTES, |_| 0);
-            let new = || (self.epoch, Writes::Open(Vec::new()));
-            match self.log.get_or_insert_with(last.unwrap_or(end), new) {
-                (_, Writes::Open(writes)) => writes.push((key, old)),
-                (_, Writes::Sealed(_)) => unreachable!("a sealed page has no room"),
-            }
+            self.replaced.push((key, old));
         }
         true
     }
@@ -288,10 +282,25 @@ impl<T: Record> BorshDeserialize for Writes<T> {
     }
 }
 
-impl<K, V> Drop for Writer<'_, K, V> {
+impl<K: Key, V: Record> Drop for Writer<'_, K, V> {
     fn drop(&mut self) {
-        if self.bytes > 0 {
-            self.retention.count(self.epoch, self.bytes);
+        let Self { log, first_page, retention, epoch, replaced, .. } = self;
+        let (mut bytes, mut replaced) = (size_of_val(&replaced[..]), replaced.drain(..));
+        while replaced.len() > 0 {
+            let end = *first_page + log.len() as u64;
+            let has_room = |page: &Page<K, V>| matches!(page, (its, Writes::Open(it)) if its == epoch && it.len() < PAGE);
+            let last = end.checked_sub(1).filter(|last| log.get(last).is_some_and(has_room));
+            bytes += last.map_or(PAGE_BYTES, |_| 0);
+            let new = || (*epoch, Writes::Open(Vec::new()));
+            let (_, Writes::Open(writes)) = log.get_or_insert_with(last.unwrap_or(end), new) else {
+                unreachable!("a sealed page has no room")
+            };
+            let count = replaced.len().min(PAGE - writes.len());
+            writes.reserve_exact((writes.len() + count).next_power_of_two() - writes.len());
+            writes.extend(replaced.by_ref().take(count));
+        }
+        if bytes > 0 {
+            retention.count(*epoch, bytes);
         }
     }
 }

@@ -4,6 +4,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 use std::hash::Hash;
 
 use tidewater::{Keyed, Record, Timestamp};
@@ -11,6 +12,9 @@ use tidewater::{Keyed, Record, Timestamp};
 /// A pass keeps about one sighting in this many, and in tests fewer than otherwise.
 const KEPT_ONE_IN: usize = 8;
 const FEWEST_KEPT: usize = if cfg!(debug_assertions) { 2 } else { 4096 };
+
+/// How many records are fetched from memory together.
+const AT_A_TIME: usize = 64;
 
 fn kept_of(records: usize) -> usize {
     FEWEST_KEPT.max(records / KEPT_ONE_IN)
@@ -63,10 +67,15 @@ impl<K: Record + Hash + Ord, V: Record> Lapses<K, V> {
         }
         let mut due = Vec::new();
         while self.soonest.peek().is_some_and(|it| it.0.0 <= now) {
-            let Reverse((_, key)) = self.soonest.pop().expect("it was seen");
-            match records.get(&key).and_then(self.until_of) {
-                Some(until) if until > now => self.note(key, until),
-                until => due.extend(until.map(|_| key)),
+            let next =
+                || Some(PeekMut::pop(self.soonest.peek_mut().filter(|it| it.0.0 <= now)?).0.1);
+            let some = Vec::from_iter(std::iter::from_fn(next).take(AT_A_TIME));
+            records.prefetch(&some);
+            for key in some {
+                match records.get(&key).and_then(self.until_of) {
+                    Some(until) if until > now => self.note(key, until),
+                    until => due.extend(until.map(|_| key)),
+                }
             }
         }
         due.sort_unstable();

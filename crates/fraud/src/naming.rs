@@ -38,7 +38,8 @@ pub fn encode(
 
     let first = namer.clone();
     let mut operator = scope.operator("pack ids");
-    let (mut input, (mut packed, rows)) = (operator.input(facts, Watch::Nothing), operator.output());
+    let (mut input, (mut packed, rows)) =
+        (operator.input(facts, Watch::Nothing), operator.output());
     operator.build(move |_| {
         input.by_ref().for_each(|(capability, it)| packed.send(&capability, first.pack(&it)));
     });
@@ -113,7 +114,9 @@ impl Namer {
             } else if matches!(says, Says::Flag(false) | Says::Ignore(false)) {
                 unsettled.candidates.push(named.0);
             }
-            facts.push(unsettled.rows.copy_if(named.1, Fact { account: named.0, other: None, says }));
+            facts.push(
+                unsettled.rows.copy_if(named.1, Fact { account: named.0, other: None, says }),
+            );
         });
         (halves.finish(), facts, is_contested)
     }
@@ -121,12 +124,14 @@ impl Namer {
     fn name_second(&self, epoch: Epoch, rows: &[Parcel]) -> (Vec<Fact<u64>>, bool) {
         let mut facts = Vec::with_capacity(Parcel::rows_in(rows));
         // An id's choices all have one neighbourhood, so a first id from another is not this one.
-        let links = |it: &Traveller<Named>| neighbourhood(it.rest.0) != neighbourhood(it.first_choice);
-        let is_contested = self.name(epoch, Place::Second, rows, links, |second, row, unsettled| {
-            let Traveller { rest: first, says, .. } = row;
-            let fact = Fact::of_pair(first.0, second.0, says);
-            facts.push(unsettled.rows.copy_if(first.1 || second.1, fact));
-        });
+        let links =
+            |it: &Traveller<Named>| neighbourhood(it.rest.0) != neighbourhood(it.first_choice);
+        let is_contested =
+            self.name(epoch, Place::Second, rows, links, |second, row, unsettled| {
+                let Traveller { rest: first, says, .. } = row;
+                let fact = Fact::of_pair(first.0, second.0, says);
+                facts.push(unsettled.rows.copy_if(first.1 || second.1, fact));
+            });
         (facts, is_contested)
     }
 

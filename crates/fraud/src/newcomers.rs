@@ -79,7 +79,9 @@ impl Newcomers {
         let displaced = std::mem::take(&mut self.displaced);
         let contested = BTreeSet::from_iter(displaced.keys().map(|&it| neighbourhood(it)));
         let mut rivals = Vec::new();
-        for it in self.pieces.iter_mut().flatten().filter(|it| contested.contains(&neighbourhood(it.0))) {
+        for it in
+            self.pieces.iter_mut().flatten().filter(|it| contested.contains(&neighbourhood(it.0)))
+        {
             let (text, place) = register.take_back(it.0, epoch);
             rivals.push((place.map_or_else(|| displaced[&it.0], |place| (place, it.0)), text, it));
         }
@@ -147,7 +149,8 @@ mod tests {
         for epoch in (0..40).map(Epoch) {
             let (mut newcomers, mut named) = (Newcomers::default(), Vec::new());
             for _ in 0..random.u8(..8) {
-                let (id, place) = (random.u64(..9), [Place::First, Place::Second][random.usize(..2)]);
+                let (id, place) =
+                    (random.u64(..9), [Place::First, Place::Second][random.usize(..2)]);
                 let (text, until) = (&id.to_string(), Timestamp(0));
                 let mention = Mention { first_choice: id % 3, text, place, until };
                 named.push(((place, id % 3, id), newcomers.name(mention, register, epoch)));

@@ -2,13 +2,29 @@
 
 use std::ops::{AddAssign, SubAssign};
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use serde::Serialize;
-use tidewater::AsOf;
+use tidewater::{AsOf, Scope};
 use tidewater_rings::Ring;
 use utoipa::ToSchema;
 
 use crate::code::kind_of;
-use crate::tables::{IGNORED_ACCOUNTS, MUTED};
+use crate::dated::Dated;
+use crate::tables::{KindCounts, owner};
+
+const STANDINGS: &str = "standings";
+
+/// An account's ring, and why the account is muted, if it is.
+pub type Standing = (Counts, Option<Muted>);
+
+/// What a ring's keeper has of it.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+struct Stored {
+    flagged: u64,
+    kinds: Option<KindCounts>,
+    is_muted: bool,
+    is_ignored: bool,
+}
 
 /// Why an account's links connect nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ToSchema)]
@@ -59,16 +75,43 @@ impl SubAssign<&Self> for Counts {
     }
 }
 
-/// For the account of each of these `rings`, why it is muted, if it is.
-pub async fn muted_in<J: AsOf>(job: &J, rings: &[Ring]) -> Result<Vec<Option<Muted>>, J::Error> {
-    // A muted account is alone, and so names its ring.
-    let ids = |places: &[usize]| Vec::from_iter(places.iter().map(|&it| rings[it].id));
-    let mut places = Vec::from_iter((0..rings.len()).filter(|&it| rings[it].size == 1));
-    let mut found = MUTED.get(job, &ids(&places)).await?.into_iter();
-    places.retain(|_| found.next().flatten().is_some());
-    let mut muted = vec![None; rings.len()];
-    for (&place, ignored) in places.iter().zip(IGNORED_ACCOUNTS.get(job, &ids(&places)).await?) {
-        muted[place] = Some(ignored.map_or(Muted::OverLimit, |()| Muted::Ignored));
-    }
-    Ok(muted)
+/// Has a worker answer [`standings_of`]. Each question costs a node far more than reading a few tables does.
+pub fn register(
+    scope: &Scope,
+    (flagged, kinds): (Dated<u64, (u64, u64)>, Option<Dated<u64, KindCounts>>),
+    [muted, ignored]: [Dated<u64, ()>; 2],
+) {
+    scope.answer_by_key(STANDINGS, move |epoch, rings: Vec<u64>| {
+        let flagged = flagged.values(epoch, &rings)?;
+        let mut kinds = kinds.as_ref().map_or(Some(Vec::new()), |it| it.values(epoch, &rings))?;
+        // A muted account is alone, and so names its ring.
+        let (muted, ignored) = (muted.values(epoch, &rings)?, ignored.values(epoch, &rings)?);
+        let stored = |at: usize| Stored {
+            flagged: flagged[at].map_or(0, |(_, flagged)| flagged),
+            kinds: kinds.get_mut(at).and_then(Option::take),
+            is_muted: muted[at].is_some(),
+            is_ignored: ignored[at].is_some(),
+        };
+        Some(Vec::from_iter((0..rings.len()).map(stored)))
+    });
+}
+
+/// The standing of an account in each of these `rings`, in a cluster with so many `kinds`.
+pub async fn standings_of<J: AsOf>(
+    job: &J,
+    rings: &[Ring],
+    kinds: usize,
+) -> Result<Vec<Standing>, J::Error> {
+    let ids = Vec::from_iter(rings.iter().map(|it| it.id));
+    let stored: Vec<Stored> = job.ask_by_key(STANDINGS, &ids, owner).await?;
+    let standing = |(&ring, it): (&Ring, Stored)| {
+        let mut counts = Counts { ring, ..Counts::of(&[ring.id], it.flagged, kinds) };
+        if ring.size > 1 {
+            counts.kinds = it.kinds.unwrap_or_default().0.to_vec();
+            counts.kinds.resize(kinds, 0);
+        }
+        let why = if it.is_ignored { Muted::Ignored } else { Muted::OverLimit };
+        (counts, it.is_muted.then_some(why))
+    };
+    Ok(rings.iter().zip(stored).map(standing).collect())
 }

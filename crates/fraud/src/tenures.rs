@@ -67,7 +67,10 @@ impl Paged {
     }
 
     fn in_page(self, page: u32) -> Self {
-        Self { last_and_page: self.last_and_page >> PAGE_BITS << PAGE_BITS | u64::from(page), ..self }
+        Self {
+            last_and_page: self.last_and_page >> PAGE_BITS << PAGE_BITS | u64::from(page),
+            ..self
+        }
     }
 
     fn with(self, last: u64) -> Self {

@@ -23,17 +23,27 @@ pub enum Counting {
     Changes,
 }
 
+/// What a link may be.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cut {
+    AtAll,
+    /// It will go with its sighting and its keys.
+    AndPassing,
+}
+
 /// How many accounts' counts are fetched from memory together.
 const AT_A_TIME: usize = 64;
 
 pub struct Muting {
     kinds: Vec<String>,
     pub ignored: Dated<u64, ()>,
-    muted: Dated<u64, ()>,
+    pub muted: Dated<u64, ()>,
     limits: Dated<String, u64>,
     cut_links: Dated<u64, u64>,
     /// The accounts whose counts of those this epoch has changed.
     recounted: HashSet<u64, SecretHasher>,
+    /// What has yet to be added to those, and to `over_limits`.
+    unnoted: Vec<(u64, Cut, i64)>,
     /// None of them is zero.
     degrees: State<u64, u64>,
     /// What has yet to be added to those.
@@ -62,6 +72,7 @@ impl Muting {
             recounted: HashSet::with_hasher(scope.hasher()),
             degrees: scope.keyed_with("counts of links", Placement::ByKey, packing()),
             uncounted: Vec::new(),
+            unnoted: Vec::new(),
             tally: None,
             over_limits: None,
             limit_of_kind: [u64::MAX; 16],
@@ -73,6 +84,7 @@ impl Muting {
 
     /// Forgets old epochs, and returns whether anybody is or may become muted.
     pub fn begin_epoch(&mut self) -> bool {
+        debug_assert!(self.unnoted.is_empty(), "the last epoch has counted all its cuts");
         self.recounted = HashSet::with_hasher(*self.recounted.hasher());
         [&self.ignored, &self.muted].into_iter().for_each(Dated::expire);
         self.limits.expire();
@@ -203,13 +215,37 @@ impl Muting {
         self.cut_links.now().len() as u64
     }
 
-    pub fn count_cut(&mut self, epoch: Epoch, account: u64, is_cut: bool) {
-        let mut counts = self.cut_links.write(epoch);
-        let before = counts.present.get(&account).copied().unwrap_or(0);
-        let count = if is_cut { before + 1 } else { before - 1 };
-        match self.recounted.insert(account) {
-            true => _ = counts.set(account, (count > 0).then_some(count)),
-            false => _ = counts.set_again(account, (count > 0).then_some(count)),
+    /// One of an account's links has become `so`, or has ceased to be.
+    pub fn note(&mut self, epoch: Epoch, account: u64, so: Cut, is_so: bool) {
+        self.unnoted.push((account, so, if is_so { 1 } else { -1 }));
+        if self.unnoted.len() == AT_A_TIME {
+            self.count_cuts(epoch);
+        }
+    }
+
+    /// Takes in all that has been [noted](Self::note).
+    pub fn count_cuts(&mut self, epoch: Epoch) {
+        if self.unnoted.is_empty() {
+            return;
+        }
+        let accounts = Vec::from_iter(self.unnoted.iter().map(|it| it.0));
+        let (degrees, mut counts) = (self.degrees.lock(), self.cut_links.write(epoch));
+        degrees.prefetch(&accounts);
+        counts.present.prefetch(&accounts);
+        for (account, so, more) in self.unnoted.drain(..) {
+            if so == Cut::AndPassing {
+                let degree = degrees.get(&account).copied().unwrap_or(0);
+                let limit = self.limit_of_kind[kind_of(account)];
+                self.over_limits
+                    .iter_mut()
+                    .for_each(|it| it.add_passing(account, limit, degree, more));
+                continue;
+            }
+            let count = counts.present.get(&account).copied().unwrap_or(0).strict_add_signed(more);
+            match self.recounted.insert(account) {
+                true => _ = counts.set(account, (count > 0).then_some(count)),
+                false => _ = counts.set_again(account, (count > 0).then_some(count)),
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use tidewater_rings::{Applied, Present, Reading, Stage};
 use super::ahead::Tables;
 use super::forecast::Forecast;
 use super::message::{Finding, Message};
-use super::muting::{Counting, Muting};
+use super::muting::{Counting, Cut, Muting};
 use super::pairs::{Cause, Pairs, Reason, Touched};
 use super::records::{Change, Sweep};
 use super::row::Row;
@@ -105,6 +105,10 @@ impl Links {
             sweep: Sweep::default(),
             corrections: Vec::new(),
         }
+    }
+
+    pub fn muted(&self) -> Dated<u64, ()> {
+        self.muting.muted.clone()
     }
 
     pub fn ignored(&self) -> Dated<u64, ()> {
@@ -241,6 +245,7 @@ impl Stage for Links {
         // Among sums, the stage would have to look up and remember each pair that had lapsed ahead.
         self.forecast.lapses_ahead = self.forecast.lapses_ahead && !self.sums.may_exist();
         let Self { pairs, muting, forecast, .. } = self;
+        muting.count_cuts(graph.epoch());
         let upcoming = self.upcoming.get_mut(&graph.epoch()).expect("the epoch has begun");
         let done = upcoming.ahead.work(closed_at, Tables { pairs, muting, forecast }, graph, out);
         let leaves_lapses = has_closed && done.is_none() && upcoming.ahead.leaves_lapses();
@@ -315,6 +320,7 @@ impl Stage for Links {
         out: &mut Vec<Message>,
     ) -> Option<usize> {
         let sent = out.len();
+        self.muting.count_cuts(graph.epoch());
         if !self.corrections.is_empty() {
             self.correct(graph, out);
         } else if let Some(page) = self.changes.next() {
@@ -415,12 +421,14 @@ impl Stage for Links {
                 graph.ghosts_of(account, |worker| out.push(Message::RecheckAll(worker, account)));
                 self.rechecks.push(account);
             }
-            Message::Cut(account, is_cut) => self.muting.count_cut(graph.epoch(), account, is_cut),
+            Message::Cut(account, is_cut) => {
+                self.muting.note(graph.epoch(), account, Cut::AtAll, is_cut)
+            }
             Message::Dormant(account, is_more) => {
                 self.dormant_ends.iter().for_each(|it| it.count(account, is_more))
             }
             Message::Passing(account, is_more) => {
-                self.muting.add_passing(account, if is_more { 1 } else { -1 });
+                self.muting.note(graph.epoch(), account, Cut::AndPassing, is_more);
             }
         }
     }

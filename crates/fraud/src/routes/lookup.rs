@@ -18,8 +18,8 @@ use super::ids::{Asked, Id, Naming, Number, Spelling};
 use super::latest::{Latest, Shared};
 use super::replies::{Described, Heading, Ring};
 use super::requests::{InQuery, LARGEST_PAGE, MOST_LINKS, ROW_BYTES, When, json_in, reply};
-use crate::assuming::{Standing, assuming};
-use crate::standing::{Muted, muted_in};
+use crate::assuming::assuming;
+use crate::standing::{Muted, Standing};
 
 /// Our clients halve a list of long ids until it fits in a body of 1 MiB.
 const FULL_BODY_BYTES: usize = 256 << 10;
@@ -175,13 +175,24 @@ async fn look_up(
     naming: &Naming,
     asked: &[Asked],
 ) -> Result<Accounts, Problem> {
-    let codes = naming.codes(job, asked).await?;
+    // Nearly every id has its first choice. So that is checked beside the last questions, and not before the first.
+    let mut codes = Vec::from_iter(asked.iter().map(|it| it.0));
+    let describe = |codes: &[u64], rings: Vec<_>| {
+        let given = Vec::from_iter(codes.iter().zip(asked).map(|(&code, id)| (code, &*id.1)));
+        async move { Described::new(job, naming, &rings, given).await }
+    };
     // It is the workers who say whether an epoch can be read, so they are asked even about nobody.
     let rings = rings_of(job, if codes.is_empty() { &[0] } else { &codes }).await?;
-    let (mut rings, muted) = try_join!(Described::new(job, naming, &rings), muted_in(job, &rings))?;
+    let (mut rings, right) = try_join!(describe(&codes, rings), naming.codes(job, asked))?;
+    if right != codes {
+        codes = right;
+        rings = Box::pin(describe(&codes, rings_of(job, &codes).await?)).await?;
+    }
     let in_ring = |(place, code): (usize, u64)| {
+        // Two ids that no row has named may have one code.
         rings.names.learn(code, &asked[place].1);
-        AccountInRing { account: rings.names.of(code), ring: rings.get(place), muted: muted[place] }
+        let (ring, muted) = (rings.get(place), rings.muted(place));
+        AccountInRing { account: rings.names.of(code), ring, muted }
     };
     let accounts = codes.into_iter().enumerate().map(in_ring).collect();
     Ok(Accounts { heading: Heading::new(snapshot, naming).await?, hypothetical: false, accounts })

@@ -8,7 +8,7 @@ use utoipa::ToSchema;
 use super::ids::{Id, Names, Naming};
 use crate::code::kind_of;
 use crate::reads;
-use crate::tables::{KINDS, KindCounts};
+use crate::standing::{Muted, Standing, standings_of};
 
 /// What every reply begins with.
 #[derive(Clone, Serialize, ToSchema)]
@@ -53,8 +53,7 @@ pub struct Link {
 /// Some rings, with all that replies say of them.
 pub struct Described {
     naming: Naming,
-    rings: Vec<(rings::Ring, u64)>,
-    kinds: Vec<Option<KindCounts>>,
+    standings: Vec<Standing>,
     pub names: Names,
 }
 
@@ -81,24 +80,21 @@ impl Ring {
 }
 
 impl Described {
-    pub async fn new(
+    /// The request has `given` some ids, which it will have too.
+    pub async fn new<'a>(
         job: &impl AsOf<Error = Problem>,
         naming: &Naming,
         rings: &[rings::Ring],
+        given: impl IntoIterator<Item = (u64, &'a str)>,
     ) -> Result<Self, Problem> {
-        let ids = Vec::from_iter(rings.iter().map(|ring| ring.id));
-        let with_kinds = if naming.0.kinds().is_empty() { &[] } else { &ids[..] };
-        let (flagged, kinds, names) = futures_util::try_join!(
-            reads::flagged_in(job, rings),
-            KINDS.get(job, with_kinds),
-            naming.names(job, ids.clone())
+        let given = foldhash::HashMap::from_iter(given);
+        let unnamed = rings.iter().map(|ring| ring.id).filter(|id| !given.contains_key(id));
+        let (standings, mut names) = futures_util::try_join!(
+            standings_of(job, rings, naming.0.kinds().len()),
+            naming.names(job, unnamed.collect())
         )?;
-        Ok(Self {
-            naming: naming.clone(),
-            rings: rings.iter().copied().zip(flagged).collect(),
-            kinds,
-            names,
-        })
+        given.into_iter().for_each(|(code, id)| names.learn(code, id));
+        Ok(Self { naming: naming.clone(), standings, names })
     }
 
     /// The ring of the account that a request names, and its description.
@@ -109,19 +105,18 @@ impl Described {
     ) -> Result<(rings::Ring, Ring), Problem> {
         let code = naming.code(job, "id", id).await?;
         let ring = rings::ring_of(job, code).await?;
-        let mut described = Self::new(job, naming, &[ring]).await?;
-        described.names.learn(code, id);
+        let described = Self::new(job, naming, &[ring], [(code, id)]).await?;
         Ok((ring, described.get(0)))
     }
 
     pub fn get(&self, place: usize) -> Ring {
-        let ((ring, flagged), counts) = (self.rings[place], self.kinds.get(place).cloned());
-        Ring::new(
-            ring,
-            counts.flatten().unwrap_or_default().0[..].into(),
-            flagged,
-            (&self.naming, &self.names),
-        )
+        let it = &self.standings[place].0;
+        Ring::new(it.ring, it.kinds[..].into(), it.flagged, (&self.naming, &self.names))
+    }
+
+    /// Why the account that is alone in that ring is muted, if it is.
+    pub fn muted(&self, place: usize) -> Option<Muted> {
+        self.standings[place].1
     }
 }
 

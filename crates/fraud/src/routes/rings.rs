@@ -103,7 +103,7 @@ pub async fn rings(
         false => graph::largest_rings(job, sizes, after, page.limit + 1).await?,
     };
     let next = page.cut(&mut found, |ring| [ring.size, ring.id]);
-    let described = Described::new(job, &naming, &found).await?;
+    let described = Described::new(job, &naming, &found, []).await?;
     let rings = (0..found.len()).map(|place| described.get(place)).collect();
     reply(found.len(), Rings { heading: Heading::new(job, &naming).await?, rings, next }).await
 }

@@ -68,6 +68,11 @@ impl Watch {
         }
     }
 
+    /// By ring, its flags and its kinds.
+    pub fn counts(&self) -> (Dated<u64, (u64, u64)>, Option<Dated<u64, KindCounts>>) {
+        (self.flagged_rings.clone(), self.kinds.as_ref().map(|it| it.table.clone()))
+    }
+
     fn tell_holder(&self, flag: Flag, graph: &Present, out: &mut Vec<Message>) {
         match graph.home_of(flag.account) {
             Some(home) => out.push(Message::Flag(home, flag)),

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use fastrand::Rng;
 use futures_util::FutureExt;
 use tidewater::{Forgotten, Ids, TestSnapshot};
-use tidewater_fraud::{Counts, Muted, Standing, assuming, muted_in};
+use tidewater_fraud::{Counts, Muted, Standing, assuming, standings_of};
 use tidewater_rings::{Limits, Ring, rings_of};
 
 use crate::histories::seeds;
@@ -38,8 +38,8 @@ async fn check(
     let hasty = assuming(&job, &model.kinds, accounts, links, 300).await?;
     assert!(hasty.is_none_or(|it| it == right), "a search that runs out gives no answer");
 
-    let muted = muted_in(&job, &rings_of(&job, accounts).await?).await?;
-    assert_eq!(muted, Vec::from_iter(accounts.iter().map(|&it| standing(model, it).1)));
+    let plain = standings_of(&job, &rings_of(&job, accounts).await?, model.kinds.len()).await?;
+    assert_eq!(plain, Vec::from_iter(accounts.iter().map(|&it| standing(model, it))));
     let has_left = |it: u64| !with.connects(it) && model.members(model.ring(it)).len() > 2;
     Ok(links.iter().any(|it| has_left(it.0) || has_left(it.1)))
 }
