@@ -3,10 +3,11 @@
     mvn -f acceptance/debezium.pom.xml dependency:copy-dependencies -DoutputDirectory=/tmp/debezium
     DEBEZIUM_JARS=/tmp/debezium acceptance/run -o python_files=real_debezium.py
 
-The programs of PostgreSQL and MySQL must be on the PATH.
+The programs of PostgreSQL and MySQL must be on the PATH. `TIDEWATER_RELEASED` may name the program of release 0.5.
 """
 
 import contextlib
+import os
 import random
 import subprocess
 import threading
@@ -18,9 +19,11 @@ import kafka
 import pytest
 from backup_sites import Site
 from broker import Topic
-from cluster import eventually
+from cluster import PROGRAM, eventually
 from databases import Debezium, MySql, Postgres
+from moving import clear_old_rows
 
+FLAGS = ["--debezium-set-up", "--columns", "from=payer,to=payee"]
 SIGNALS = "create table signals (id varchar(42) primary key, type varchar(32), data varchar(2048))"
 
 
@@ -87,7 +90,7 @@ def shop(request: pytest.FixtureRequest, sites: Callable[..., Site], topic: Topi
     with contextlib.closing(request.param()) as database:
         database.sql(SIGNALS)
         shop = Shop(database, Debezium(tmp_path, topic.broker, topic.name), topic, sites(nodes=1))
-        topic.connect(shop.site, "--debezium-set-up", "--columns", "from=payer,to=payee")
+        topic.connect(shop.site, *FLAGS)
         shop.insert(range(3000))
         try:
             yield shop
@@ -175,6 +178,48 @@ def test_links_follow_a_failover_of_mysql(shop: Shop) -> None:
 
 @pytest.mark.parametrize("shop", [Postgres], indirect=True)
 def test_links_follow_flattened_events(shop: Shop) -> None:
+    shop.topic.disconnect()
+    shop.topic.connect(shop.site, *FLAGS, "--never-repeats")
     begin(shop, transforms="route,flat", transforms_flat_type="io.debezium.transforms.ExtractNewRecordState")
     shop.churn(1)
     shop.agrees()
+
+
+@pytest.mark.parametrize("shop", [Postgres, MySql], indirect=True)
+def test_a_connector_moves_to_keys_while_its_table_changes(shop: Shop, tmp_path: Path) -> None:
+    def payees(output: str) -> set[int]:
+        client.close(epoch := client.status()["open_epoch"])
+        return set(client.export(output, client.wait_for(epoch).epoch)["to"].drop_null().to_pylist())
+
+    def table() -> set[int]:
+        return {int(it) for [it] in shop.database.sql("select payee from links")}
+
+    topic, client, released = shop.topic, shop.site.client(), os.environ.get("TIDEWATER_RELEASED")
+    if type(shop.database) is Postgres:
+        shop.database.sql("alter table links replica identity full")
+    topic.disconnect()
+    topic.assurances += ["--name", "old", *FLAGS]
+    topic.connect(shop.site, *([] if released else ["--no-keys"]), executable=released or PROGRAM)
+    shop.start()
+    eventually(lambda: payees("links") == table())
+    shop.debezium.stop()
+    shop.start()
+    shop.churn(1)
+    eventually(lambda: payees("links") == table())
+
+    # It is killed behind the topic, and Debezium then repeats what came before the move.
+    topic.disconnect()
+    shop.churn(2)
+    shop.debezium.kill()
+    topic.connect(shop.site, "--move-to-keys")
+    shop.start()
+    shop.churn(3)
+    eventually(lambda: table() <= payees("links") | payees("keyed_links"))
+    assert client.wait_for(client.status()["open_epoch"] - 1).loading
+    shop.signal("blocking")
+    shop.churn(4)
+    shop.agrees()
+    clear_old_rows(shop.site, tmp_path)
+    shop.churn(5)
+    shop.agrees()
+    assert not payees("links") and not client.wait_for(client.status()["open_epoch"] - 1).loading

@@ -109,11 +109,14 @@ def test_an_old_row_of_sql_server_that_lacks_a_column_does_not_count_twice(sites
         assert after_writing(topic, tally, (json.dumps(value).encode(), b'{"id":1}')) == linked_to
 
 
-def test_flattened_events_are_kept_under_their_keys(sites: Sites, topic: Topic) -> None:
+def test_flattened_events_are_kept_under_their_keys_if_they_never_repeat(sites: Sites, topic: Topic) -> None:
     tally, key = Tally(site := sites(nodes=1)), b'{"id":5}'
-    topic.connect(site, SET_UP)
-    for to in 1, 2:
-        assert after_writing(topic, tally, (json.dumps(link(to, id=5)).encode(), key)) == {to: 1}
+    topic.write([(json.dumps(link(1, id=5, __lsn=7)).encode(), key)], partition=0)
+    assert "--never-repeats" in refusal(topic, site, SET_UP, SET_ASIDE)
+    topic.connect(site, SET_UP, "--never-repeats")
+    tally.reaches(1)
+    assert linked(site) == {1: 1}
+    assert after_writing(topic, tally, (json.dumps(link(2, id=5)).encode(), key)) == {2: 1}
     assert after_writing(topic, tally, (None, key)) == {}
 
 
@@ -121,11 +124,32 @@ def test_a_key_in_avro_stays_the_same_when_its_schema_gets_a_new_id(sites: Sites
     row = record("Row", **{"from": "long"}, to="long")
     schema = record("Envelope", after=["null", row], source=record("Source", lsn="long"), op="string")
     tally = Tally(site := sites(nodes=1))
-    topic.connect(site, SET_UP, "--schema-registry", Registry({"/schemas/ids/1": {"schema": json.dumps(schema)}}).url)
+    keys = record("Key", id="long"), record("Key2", id="long"), record("Key", tenant="long", id="long")
+    schemas = {f"/schemas/ids/{at}": {"schema": json.dumps(it)} for at, it in enumerate([schema, *keys], 1)}
+    topic.connect(site, *(flags := [SET_UP, "--schema-registry", Registry(schemas).url]))
     assert after_writing(topic, tally, (avro(1, 1, 0, 5, 10, b"c"), avro(2, 0))) == {5: 1}
     assert after_writing(topic, tally, (avro(1, 1, 0, 6, 11, b"c"), avro(2, 1))) == {5: 1, 6: 1}
     assert after_writing(topic, tally, (avro(1, 0, 12, b"d"), avro(3, 0))) == {6: 1}
     assert after_writing(topic, tally, (avro(1, 1, 0, 5, 10, b"c"), avro(3, 0))) == {6: 1}
+    topic.disconnect()
+    topic.write([(avro(1, 1, 0, 7, 13, b"u"), avro(4, 0, 1))], partition=0)
+    assert "--new-key tenant,id" in refusal(topic, site, *flags)
+
+
+def test_a_snapshot_that_cannot_remove_what_it_lacks_stops_the_connector(sites: Sites, topic: Topic) -> None:
+    def read_at(time: int, keyed: tuple[bytes, bytes]) -> tuple[bytes, bytes]:
+        return json.dumps(json.loads(keyed[0]) | {"ts_ms": time}).encode(), keyed[1]
+
+    tally = Tally(site := sites(nodes=1))
+    topic.write([read_at(1, event("c", 1, 3, link(3))), read_at(6, event("c", 6, 2, link(2)))], partition=1)
+    topic.connect(site, SET_UP)
+    tally.reaches(2)
+    topic.disconnect()
+    topic.write([read_at(5, event("r", 5, 1, link(1), snapshot="last"))], partition=0)
+    assert "--set-aside-before 0:1, which applies its rows, and take another" in refusal(topic, site, SET_UP)
+    topic.connect(site, SET_UP, "--set-aside-before", "0:1")
+    tally.reaches(3)
+    assert after_writing(topic, tally, read_at(7, event("r", 7, 1, link(1), snapshot="last"))) == {1: 1}
 
 
 def test_a_producer_may_write_keyed_rows_itself(sites: Sites, topic: Topic) -> None:

@@ -229,6 +229,31 @@ def test_a_copy_is_refused_if_its_original_begins_to_load_at_the_same_moment(nod
     assert (node.rows(), node.finish().loading) == ([(it, it + 1, 1) for it in accounts], False)
 
 
+def test_a_load_that_gives_way_withdraws_no_file_that_its_twin_is_loading(node: Loader) -> None:
+    """The twin passes its check and sends. A copy's record then comes and goes, as that of a third load would."""
+    accounts, direct = range(0, 2000, 2), node.address
+    node.write("a.csv", links(accounts))
+    node.write("b.csv", links(accounts[::-1]))
+    with (other := Loader(node.folder / "other")).client:
+        other.load("../b.csv")
+        rival = {it["name"]: it["value"] for it in bookmarks(other, "load-")}
+
+    def let_the_others_in_before_the_first_write(method: str, path: str) -> bool:
+        if not bookmarks(node) and method == "POST" and path.startswith("/v1/bookmarks"):
+            subprocess.run([PROGRAM, "load", "a.csv", "--to", direct], cwd=node.folder, check=True)
+            for name, value in rival.items():
+                set_bookmark(node, name, 1, value)
+        return False
+
+    with refusing(node, 503, "unavailable", let_the_others_in_before_the_first_write):
+        node.run("load", "a.csv")
+    node.address = direct
+    for name in rival:
+        delete_bookmarks(node, name)
+    node.refuse("many of the same rows", "b.csv")
+    assert node.rows() == [(it, it + 1, 1) for it in accounts]
+
+
 def test_a_partition_with_the_rows_of_an_earlier_one_is_not_skipped(node: Loader) -> None:
     node.load(node.write("day=1/a.csv", links([7])))
     assert "loaded already" in node.load(node.write("moved/day=1/a.csv", links([7])))

@@ -50,7 +50,7 @@ snapshot, in a partition that has none of its rows, and that the snapshot's floo
 sends no floor. It takes partitions that arrive out of the order of their timestamps.
 
 Counting a transaction's events would order them under one GTID. But a producer's retry raises the count, and after a
-crash the rest of that transaction would then lose. So a MySQL transaction's repeats go by the topic's order.
+crash the rest of that transaction would then lose. [Offsets in one server's files](bugs/a-repeat-under-one-gtid-showed-old-rows.md) order them instead.
 
 ## The cost
 
@@ -58,19 +58,6 @@ An event took 9.5 µs of the connector's CPU with keys, and 14 without. Those ar
 build with assertions, on a very busy machine, with the connector's start. Each round holds two copies of about 100
 bytes for each partition.
 
-## Moving a running connector to keys
+## Running connectors
 
-This was not built. A connector that has sent signed rows goes on with them, since the cluster cannot tell which part of
-a pair's sum is whose.
-
-| Option | What it lacks |
-|---|---|
-| Read the topic again, sending each event as a keyed row and as its opposite in `links` | The whole topic, and the list of old repeats, which is kept only for recent events. |
-| At each event, take back the old row only if its key has no keyed row yet | A copy of the keys in the connector, or a new kind of row that asks the job. |
-| Take a snapshot into keyed rows, then send `-1` for each of its rows | The sum must equal the table at the snapshot's place, so the connector must switch exactly there, and the snapshot must have one thread. A floor or a horizon does not disturb it. |
-
-The last is the one to build. Each pair is held by its key before its sum falls, so no link is ever missing, and the two
-batches need not share an epoch. A round would hold two batches, in two inputs.
-
-`repeats`, `recall` and `old_row` cannot go even then. They also serve `flags`, `unlinks`, outboxes, tables with a
-`delta`, and the inputs of other jobs, none of which has versions.
+[Moving a connector to keys](moving-a-connector-to-keys.md) has its own entry.

@@ -75,7 +75,5 @@ both, and has not been tried.
 
 ## What keys have not replaced
 
-`load` still guesses at overlaps among files without a key, and its race between twins and a sorted copy is still there.
-Confirming the shared record by compare-and-set is not enough: a twin that finds the record skips its checks, and the
-sample is a second bookmark, which the run that gives way may delete after its twin has written it. A claim that is
-private to each run, and becomes the shared record only once its check has passed, should do. It has not been built.
+Files without a key, and Debezium's events for other inputs, keep their checks.
+[Deleting those was tried](moving-a-connector-to-keys.md#deleting-the-guesswork), and users would have lost by it.

@@ -23,12 +23,15 @@ pub struct Assurances {
     /// Add and take back Debezium's rows, without their keys, as a table with a `delta` or no primary key needs
     #[arg(long)]
     pub no_keys: bool,
+    /// Keep the rows under their keys from now on, though earlier ones were sent without. It then says what else to do
+    #[arg(long, requires = "debezium_set_up", conflicts_with_all = ["no_keys", "reused_keys", "plain_rows", "also", "continue_from"])]
+    pub move_to_keys: bool,
     /// Your word that a row is new though its key already has one, as in an outbox that uses a key again, or
     /// under a `DEFERRABLE` primary key. It implies --no-keys
     #[arg(long)]
     pub reused_keys: bool,
-    /// Your word that Debezium writes no event and no snapshot twice. Without keyed rows, its events need this if they
-    /// have no unique key, or are from a database such as MongoDB, whose repeats cannot be recognized
+    /// Your word that Debezium writes no event and no snapshot twice. Its events need this if they are flattened, have
+    /// no unique key, or are from a database such as MongoDB, whose repeats cannot be recognized
     #[arg(long)]
     pub never_repeats: bool,
 }

@@ -181,7 +181,7 @@ impl Batches<'_> {
 
 /// The batch that the cluster must have before it takes batch `sequence`. It can check only one of the same input.
 fn follows(round: &Round, sequence: u64) -> Option<u64> {
-    sequence.checked_sub(1).filter(|_| round.mixed_from != Some(sequence))
+    sequence.checked_sub(1).filter(|&it| round.target(it) == round.target(sequence))
 }
 
 /// Repeats `send` until the cluster says something of its batch.

@@ -27,7 +27,7 @@ use crate::round::{Part, Round};
 use crate::sieve::Sieve;
 use crate::source::Source;
 use crate::supply::Supply;
-use crate::{publisher, takeover};
+use crate::{moving, publisher, takeover};
 
 /// Kafka allows a topic's name 249 characters.
 const LONGEST_NAME: usize = 249 - ".announcements".len();
@@ -158,9 +158,18 @@ impl Kafka {
         let progress = Progress::open(own("progress").await?).await?;
         let head = progress.head().map(|it| &it.round);
         let mapping = &mut feeds[0].mapping;
-        mapping.is_keyed = self.wants_keys() && mapping.may_be_keyed(&job)
-            // The cluster has no keys for the rows that an earlier release has sent.
-            && head.is_none_or(|it| it.main.mapping.is_keyed || !it.has_begun());
+        let Assurances { debezium_set_up, no_keys, reused_keys, move_to_keys, .. } =
+            self.assurances;
+        let wants_keys = debezium_set_up
+            && mapping.may_be_keyed(&job)
+            && !(no_keys || reused_keys || self.hints.plain_rows);
+        // The cluster has no keys for the rows that were sent without.
+        mapping.is_keyed = wants_keys
+            && head.is_none_or(|it| it.main.mapping.is_keyed || !it.has_begun() || move_to_keys);
+        ensure!(
+            mapping.is_keyed || !move_to_keys,
+            "--move-to-keys is for links with no `delta`, and for sightings"
+        );
         ensure!(
             mapping.is_keyed || self.hints.soft_deletes.is_none(),
             "--soft-deletes needs keyed rows, which a new connector of links or sightings sends with --debezium-set-up"
@@ -169,6 +178,12 @@ impl Kafka {
             !mapping.is_keyed || self.also.is_empty(),
             "unlinks do not clear keyed rows, so --also with --debezium-set-up needs --no-keys"
         );
+        if head.is_some_and(|it| it.keyed_from.is_some()) {
+            moving::remind(client, name, &mapping.input).await?;
+        }
+        if wants_keys && !mapping.is_keyed && self.also.is_empty() {
+            eprintln!("note: {}", moving::offer(topic, &mapping.input));
+        }
         let announcements = own("announcements").await?;
         let cluster = client.cluster().context("the cluster did not give its id")?;
         if progress.head().is_some_and(|it| it.round.cluster != cluster) {
@@ -281,11 +296,6 @@ impl Kafka {
         }
         let continues_from = self.overrides.continue_from.as_deref();
         Ok(Relatives { continues_from, independent: &self.independent_of, predecessors })
-    }
-
-    fn wants_keys(&self) -> bool {
-        let Assurances { debezium_set_up, no_keys, reused_keys, .. } = self.assurances;
-        debezium_set_up && !(no_keys || reused_keys || self.hints.plain_rows)
     }
 
     async fn write_alerts(&self, brokers: &Brokers, name: &str) -> Result<()> {

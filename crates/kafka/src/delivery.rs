@@ -9,6 +9,7 @@ use crate::advice::START_AFRESH;
 use crate::batches::{Batches, Verdict};
 use crate::broker::{Group, Partition};
 use crate::last_epoch::LastEpoch;
+use crate::moving;
 use crate::offsets::{self, Settled};
 use crate::round::{Applied, Entry, Part, Round};
 use crate::sieve::Sifted;
@@ -72,6 +73,12 @@ impl Delivery<'_> {
         }
         let (keys, polled) = (std::mem::take(&mut sifted.keys), std::mem::take(&mut sifted.polled));
         let mut batch = sifted.report(&self.rejected).await?;
+        if round.keyed_from == Some(round.sequence)
+            && !self.batches.is_used(round, round.sequence).await?
+        {
+            moving::begin(self.batches.client, self.batches.name, &round.main.mapping.input)
+                .await?;
+        }
         if !self.is_past_salvage.get() {
             if let Some(verdict) = self.batches.send_to_old_epoch(round, &batch).await? {
                 return Ok(verdict);

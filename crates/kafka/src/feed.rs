@@ -14,7 +14,7 @@ use crate::mapping::Mapping;
 use crate::mirror::Mirror;
 use crate::pairs::{Cleared, Pair, PairRows, UNLINKS};
 use crate::recall::Recall;
-use crate::record::Records;
+use crate::record::{Found, Records};
 use crate::repeats::{Findings, Premises};
 use crate::round::{Part, Span};
 use crate::sieve::{Rules, Sieve, Sifted};
@@ -70,7 +70,7 @@ impl<'a> Feed<'a> {
             (true, false) if has_begun => bail!(
                 "the rows of this topic are kept under their keys, so give --debezium-set-up again, and none of --no-keys, --plain-rows and --reused-keys"
             ),
-            (false, true) if has_begun => {
+            (false, true) if has_begun && !self.assurances.move_to_keys => {
                 bail!("the rows of this topic were applied without their keys, so give --no-keys")
             }
             _ => self.source.recognize(part),
@@ -107,8 +107,30 @@ impl<'a> Feed<'a> {
             mirror: sifted.mirror.take(),
             ..before.emptied()
         };
+        // A move to keys cannot be undone, so it waits for records that can be read in that way.
+        if !before.mapping.is_keyed && self.assurances.move_to_keys && !part.has_records() {
+            (part.mapping, part.mirror) = (before.mapping.clone(), None);
+        }
+        part.events.take_if(|_| part.mapping.is_keyed);
         part.mirror_before = rules.mirror.clone().filter(|_| part.has_records());
         Ok(Portion { part, records, rules, sifted })
+    }
+
+    /// Fails where keyed rows might show an old link again, or keep a deleted one.
+    pub fn refuse_unordered(&self, Portion { sifted, .. }: &Portion) -> Result<()> {
+        let topic = self.topic();
+        ensure!(
+            self.assurances.never_repeats || !sifted.needs_no_repeats,
+            "the events of `{topic}` have no place in a log, being flattened or of a database whose log is not known, so one that Debezium writes again would bring back an old row; remove any ExtractNewRecordState, or have Kafka Connect deliver exactly once, and give --never-repeats"
+        );
+        if let Some(Found { partition, offset, .. }) = sifted.vain_snapshot {
+            ensure!(
+                self.sieve.may_set_aside(partition, offset),
+                "the snapshot that ends at offset {offset} of `{topic}` partition {partition} cannot remove the rows that it lacks, since it was read out of Debezium's order; give --set-aside-before {partition}:{}, which applies its rows, and take another while the table is quiet",
+                offset + 1
+            );
+        }
+        Ok(())
     }
 
     pub async fn leave_out_repeats(&mut self, before: &Part, portion: &mut Portion) -> Result<()> {

@@ -8,7 +8,7 @@ use tidewater::Job;
 use tidewater::rows::{self, EventRules, Input, Vouched};
 
 /// The job's input of keyed rows.
-const KEYED_LINKS: &str = "keyed_links";
+pub const KEYED_LINKS: &str = "keyed_links";
 /// The input that is fed if none is named, in a job that has several.
 const USUAL_INPUT: &str = "links";
 

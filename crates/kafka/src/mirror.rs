@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::encoding::{Change, Does, Origin};
 use crate::record::Found;
-use crate::versions::Versions;
+use crate::versions::{Ending, Versions};
 
 const HEADER: &str = "source,key,version,op,from,to,until\n";
 const NO_PAIR: &[u8] = b",,\n";
@@ -29,6 +29,13 @@ pub struct Mirror {
     versions: Versions,
 }
 
+/// What a round's changes give.
+pub struct Keyed {
+    pub csv: Vec<u8>,
+    /// The last row of a snapshot that cannot remove the rows which it lacks.
+    pub vain_snapshot: Option<Found>,
+}
+
 impl Mirror {
     /// For a new connector of this `name`.
     pub fn new(name: &str) -> Self {
@@ -36,13 +43,10 @@ impl Mirror {
         Self { source, first_table: None, is_flattened: false, keys: Vec::new(), versions }
     }
 
-    /// Goes on over a round's `changes`, which are sorted by partition and offset, and gives their rows as CSV.
-    pub fn follow(
-        &mut self,
-        changes: &[(Found, Change)],
-        new_key: Option<&str>,
-    ) -> Result<Vec<u8>> {
+    /// Goes on over a round's `changes`, which are sorted by partition and offset.
+    pub fn follow(&mut self, changes: &[(Found, Change)], new_key: Option<&str>) -> Result<Keyed> {
         let (mut csv, mut tables) = (Vec::from(HEADER), BTreeSet::new());
+        let mut vain_snapshot = None;
         for (found, &Change { ref does, origin, table, read_at, ref key_fields }) in
             in_order(changes)
         {
@@ -68,16 +72,19 @@ impl Mirror {
             };
             self.write(&mut csv, table, (key, version, op), cells)?;
             // The rows that a snapshot lacks were deleted unseen.
-            if let Origin::Snapshot(row) = origin
-                && let Some(floor) = self.versions.floor_after(row)
-            {
-                self.write(&mut csv, table, (&[], floor, "floor"), NO_PAIR)?;
+            let Origin::Snapshot(row) = origin else { continue };
+            match self.versions.end_of(row, read_at) {
+                Some(Ending::Floor(floor)) => {
+                    self.write(&mut csv, table, (&[], floor, "floor"), NO_PAIR)?;
+                }
+                Some(Ending::InVain) => vain_snapshot = Some(found),
+                None => {}
             }
         }
         for table in tables.into_iter().filter(|_| self.versions.horizon() > 0) {
             self.write(&mut csv, table, (&[], self.versions.horizon(), "horizon"), NO_PAIR)?;
         }
-        Ok(csv)
+        Ok(Keyed { csv, vain_snapshot })
     }
 
     /// Under another key, a change would leave its row's old link. An operator may have named that `new_key`.

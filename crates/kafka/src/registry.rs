@@ -10,7 +10,7 @@ use tokio::time::sleep;
 
 use crate::broker::Properties;
 use crate::encoding::{Avro, Schema, Schemas, schema_id};
-use crate::record::Records;
+use crate::record::{Record, Records};
 use crate::timings::{FIRST_SILENCE, LONGEST_BACKOFF};
 
 pub struct Registry {
@@ -63,10 +63,16 @@ impl Registry {
         Ok(Some(Self { http, urls, login: login.transpose()?, known: BTreeMap::new() }))
     }
 
-    /// Every schema that these `records` name.
-    pub async fn schemas_of(&mut self, records: &Records, is_strict: bool) -> Result<Schemas> {
+    /// Every schema that these `records` name, and `with_keys` also their keys.
+    pub async fn schemas_of(
+        &mut self,
+        records: &Records,
+        is_strict: bool,
+        with_keys: bool,
+    ) -> Result<Schemas> {
         let mut schemas = Schemas::new();
-        for id in records.iter().flatten().filter_map(|it| schema_id(&it.value)) {
+        let ids = |it: &Record| [schema_id(&it.value), schema_id(&it.key).filter(|_| with_keys)];
+        for id in records.iter().flatten().flat_map(ids).flatten() {
             if let std::collections::btree_map::Entry::Vacant(entry) = schemas.entry(id) {
                 entry.insert(self.schema(id, is_strict).await?);
             }

@@ -44,6 +44,9 @@ pub struct Round {
     /// The first batch that was made from several topics. Those go to an input of their own.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mixed_from: Option<u64>,
+    /// The first batch of keyed rows, if earlier ones had no keys.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keyed_from: Option<u64>,
     /// Up to format 5, the other connectors whose batches it had to follow, and how many of those.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub follows: BTreeMap<String, u64>,
@@ -249,6 +252,7 @@ impl Round {
             main,
             others: Vec::new(),
             mixed_from: None,
+            keyed_from: None,
             follows: BTreeMap::new(),
         }
     }
@@ -273,8 +277,9 @@ impl Round {
 
     /// The input that batch `sequence` of its log goes to.
     pub fn target(&self, sequence: u64) -> &str {
-        match self.mixed_from {
-            Some(first) if sequence >= first => PAIR_CHANGES,
+        match (self.mixed_from, self.keyed_from) {
+            (Some(first), _) if sequence >= first => PAIR_CHANGES,
+            (_, Some(first)) if sequence < first => &self.main.mapping.input,
             _ => self.main.mapping.target(),
         }
     }
@@ -295,6 +300,7 @@ impl Entry {
         mut parts: Vec<Part>,
     ) -> Round {
         let (round, sequence) = (&self.round, self.round.next_sequence());
+        let moves = round.has_begun() && parts[0].mapping.is_keyed && !round.main.mapping.is_keyed;
         Round {
             format: FORMAT,
             after: Some(self.link),
@@ -306,6 +312,7 @@ impl Entry {
             applied,
             main: parts.remove(0),
             mixed_from: round.mixed_from.or((!parts.is_empty()).then_some(sequence)),
+            keyed_from: round.keyed_from.or(moves.then_some(sequence)),
             others: parts,
             follows: BTreeMap::new(),
         }

@@ -63,6 +63,10 @@ pub struct Sifted {
     pub keys: Keys,
     /// By partition and offset, also those that are left out.
     pub events: Vec<(Found, Event)>,
+    /// Whether a keyed row has no version but its place in the topic, so that its repeat would count too.
+    pub needs_no_repeats: bool,
+    /// The last row of a snapshot that cannot remove the rows which it lacks.
+    pub vain_snapshot: Option<Found>,
     /// As the rows leave it, if they are keyed.
     pub mirror: Option<Mirror>,
     pub pairs: PairRows,
@@ -126,23 +130,25 @@ impl Rules {
         }
         let (Notes { keys, pairs, events, changes, rejects, tally }, mut mirror) =
             (notes, self.mirror.clone());
-        let (batch, bytes) = match mirror
-            .as_mut()
-            .map(|it| it.follow(&changes, self.mapping.hints.new_key.as_deref()))
-            .transpose()?
-        {
-            Some(csv) => {
-                let bytes = csv.len();
-                (Batch::csv(csv), bytes)
+        let new_key = self.mapping.hints.new_key.as_deref();
+        let keyed = mirror.as_mut().map(|it| it.follow(&changes, new_key)).transpose()?;
+        let vain_snapshot = keyed.as_ref().and_then(|it| it.vain_snapshot);
+        let (bytes, batch) = match keyed {
+            Some(keyed) => (keyed.csv.len(), Batch::csv(keyed.csv)),
+            None => {
+                let (batch, bytes) = input::batch(input, &parts);
+                (bytes, batch)
             }
-            None => input::batch(input, &parts),
         };
+        let needs_no_repeats = changes.iter().any(|it| it.1.is_unplaced());
         let bytes = bytes + pairs.iter().map(|it| it.1.line.len()).sum::<usize>();
         Ok(Sifted {
             batch,
             bytes,
             keys: Keys::of(&keys),
             events,
+            needs_no_repeats,
+            vain_snapshot,
             mirror,
             pairs,
             polled: Vec::new(),
@@ -241,7 +247,7 @@ impl Sieve<'_> {
         let registry = self.registry.as_mut();
         let registry = registry
             .context("the last records were read with a --schema-registry, so give that again")?;
-        registry.schemas_of(records, rules.is_strict()).await
+        registry.schemas_of(records, rules.is_strict(), rules.mapping.is_keyed).await
     }
 
     /// Fails at a record that may hold a change, and gives no row. A tombstone holds none if it is `of_debezium`.
@@ -270,7 +276,7 @@ impl Sieve<'_> {
     }
 
     /// Whether an operator lets this record be set aside, though it may hold a change.
-    fn may_set_aside(&self, partition: usize, offset: i64) -> bool {
+    pub fn may_set_aside(&self, partition: usize, offset: i64) -> bool {
         self.overrides.set_aside_before.iter().any(|it| it.is_after(partition, offset))
     }
 

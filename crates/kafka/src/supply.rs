@@ -147,6 +147,7 @@ impl<'a> Supply<'a> {
         for ((feed, before), mut portion) in self.feeds.iter_mut().zip(round.parts()).zip(portions)
         {
             feed.refuse_unreadable(before, &portion)?;
+            feed.refuse_unordered(&portion)?;
             feed.count_events(&mut portion)?;
             let Portion { part, records, sifted, .. } = portion;
             rayon::spawn(|| drop(records));

@@ -15,12 +15,14 @@ mod position;
 mod snapshots;
 #[cfg(test)]
 mod tests;
+mod transaction;
 
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use self::position::{COUNT_BITS, Position, remember};
 use self::snapshots::Snapshots;
+use self::transaction::Transaction;
 use crate::advice::START_AFRESH;
 use crate::encoding::{Origin, Reading, Stamp};
 
@@ -40,12 +42,21 @@ pub struct Versions {
     /// The last barrier that stood across all partitions.
     barrier: Position,
     snapshots: Snapshots,
+    /// When Debezium read the earliest row that a snapshot might have to remove.
+    has_rows_since: Option<i64>,
     /// Where the last truncation stands, and when Debezium read it.
     truncation: (Position, i64),
     /// Nothing new can stand below the first. The second is to follow it.
     horizons: [Position; 2],
     /// How many changes have come from a log since the horizon moved.
     changes: u64,
+}
+
+pub enum Ending {
+    /// All rows below this version are older than the snapshot.
+    Floor(u128),
+    /// No version lies between the older rows and those that must stay.
+    InVain,
 }
 
 /// The furthest position and the latest commit among some changes. A change beyond either is none of them.
@@ -69,6 +80,8 @@ struct Lane {
     barrier: Position,
     /// The changes that the barrier does not lift.
     behind: Reach,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    transaction: Option<Transaction>,
 }
 
 impl Versions {
@@ -83,6 +96,9 @@ impl Versions {
             Origin::Unplaced => self.lanes[partition].lift(self.top, Reach::default()),
         };
         self.count += 1;
+        if !matches!(origin, Origin::Snapshot(_)) {
+            self.note_rows(read_at);
+        }
         self.changes += u64::from(!matches!(origin, Origin::Snapshot(_)));
         if self.changes == HORIZON_EVERY {
             (self.horizons, self.changes) = ([self.horizons[1], self.raise_barrier()], 0);
@@ -99,9 +115,19 @@ impl Versions {
         self.truncation = self.truncation.max((Position(version >> COUNT_BITS), read_at));
     }
 
-    /// If this snapshot's `row` was its last, a version below which all rows are older than the snapshot.
-    pub fn floor_after(&mut self, row: Reading) -> Option<u128> {
-        self.snapshots.floor_after(row).map(Position::version)
+    /// If this snapshot's `row` was its last, what becomes of the rows that the snapshot lacks.
+    pub fn end_of(&mut self, row: Reading, read_at: i64) -> Option<Ending> {
+        let floor = self.snapshots.floor_after(row)?;
+        let had_rows = self.has_rows_since.is_some_and(|it| it < read_at);
+        self.note_rows(read_at);
+        Some(match floor {
+            Position(0) if had_rows => Ending::InVain,
+            floor => Ending::Floor(floor.version()),
+        })
+    }
+
+    fn note_rows(&mut self, read_at: i64) {
+        self.has_rows_since = Some(self.has_rows_since.unwrap_or(read_at).min(read_at));
     }
 
     /// Only a repeat can still get a version below this.
@@ -113,6 +139,12 @@ impl Versions {
         let base = self.base_of(stamp);
         let (place, reach) = (base.plus(stamp.place), Reach(base.plus(stamp.reach), stamp.time));
         let lane = &mut self.lanes[partition];
+        // A transaction that another has followed is over.
+        let is_repeat = stamp.offset.is_some_and(|offset| {
+            place < lane.reach.0
+                || Transaction::has_passed(&mut lane.transaction, place, offset, read_at)
+        });
+        let place = Position(place.0 - u128::from(is_repeat));
         (lane.reach, lane.read_at) = (lane.reach.with(reach), lane.read_at.max(read_at));
         self.top = self.top.max(reach.0);
         if lane.behind.covers(reach) { place } else { place.max(lane.barrier) }

@@ -26,7 +26,7 @@ pub struct Change {
     pub table: Option<u64>,
     /// When Debezium read it, by its own clock.
     pub read_at: i64,
-    /// The names in its key, if that is in JSON.
+    /// The names in its key, if that has any.
     pub key_fields: Option<String>,
 }
 
@@ -66,10 +66,9 @@ impl Change {
         Ok(Self::unplaced(Does::Tombstone(key_of(key)?)))
     }
 
-    pub(super) fn with_fields_of(self, key: &[u8]) -> Self {
-        let key = bare_key(key).and_then(|it| serde_json::from_slice::<Object>(it).ok());
-        let key_fields = key.map(|it| Vec::from_iter(it.fields().map(|it| it.0)).join(","));
-        Self { key_fields, ..self }
+    /// Whether only its place in the topic gives it a version. A tombstone counts only beside other such changes.
+    pub fn is_unplaced(&self) -> bool {
+        matches!(self.origin, Origin::Unplaced) && !matches!(self.does, Does::Tombstone(_))
     }
 
     fn unplaced(does: Does) -> Self {

@@ -5,6 +5,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Map, Value};
+use tidewater::rows::SIGHTING;
 
 use super::object::Object;
 use super::old_row::Columns;
@@ -16,6 +17,12 @@ const NO_OLD_ROW: Unreadable =
     Unreadable("a Debezium update or delete without the old row (set REPLICA IDENTITY FULL)");
 pub const DOUBTFUL_OLD_ROW: Unreadable = Unreadable(
     "a Debezium update or delete whose old row may have only its key (set REPLICA IDENTITY FULL, or give --whole-old-rows if that was set before this event)",
+);
+const OMITTED_ID: Unreadable = Unreadable(
+    "an update whose old row lacks an id, as SQL Server's does for an unchanged varchar(max) (give --move-to-keys, or --whole-old-rows if no id has that type)",
+);
+const MAY_HAVE_MOVED: Unreadable = Unreadable(
+    "a Debezium update that may have moved a sighting, since its old pair is not shown (give --move-to-keys, or set REPLICA IDENTITY FULL, and give --whole-old-rows if no earlier update has moved one)",
 );
 const MAY_BE_BASE64: Unreadable = Unreadable(
     "a Debezium event with no types, whose text may be a decimal or bytes in Base64 (set decimal.handling.mode=string, and give --no-base64 if this text is the column's own)",
@@ -53,9 +60,16 @@ pub fn read(event: &Object, connector: Option<&str>, reader: &mut RowReader) -> 
         row if reader.has_null_id(row) => Ok(()),
         row => reader.push(row, &reader.fields(row, true)?),
     };
+    let needs_proof = reader.dialect.judges() && !reader.dialect.hints.whole_old_rows;
     match (&*event.field("op")?, delta) {
         ("c" | "r", _) => add(reader),
         ("u", None) => {
+            let is_shown = |place| {
+                reader.columns.is_in_key(place)
+                    || before.as_ref().is_some_and(|it| !reader.columns.is_filler_in(it, place))
+            };
+            let is_sighting = reader.rows.columns() == SIGHTING && connector.is_some();
+            ensure!(!(is_sighting && needs_proof) || (0..2).all(is_shown), MAY_HAVE_MOVED);
             if let Some((before, after)) = before.as_ref().zip(after.as_ref()) {
                 refuse_move(before, after, reader)?;
             }
@@ -75,6 +89,8 @@ pub fn read(event: &Object, connector: Option<&str>, reader: &mut RowReader) -> 
                     || !reader.columns.may_be_filled_in(&before, connector),
                 DOUBTFUL_OLD_ROW
             );
+            let may_omit = needs_proof && op == "u" && connector == Some("sqlserver");
+            ensure!(!(may_omit && reader.has_null_id(&before)), OMITTED_ID);
             // Each half stands alone, since an old row that cannot be read was never added.
             let old = match reader.has_null_id(&before) {
                 true => Ok(()),

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use super::avro::Avro;
 use super::change::{Change, NO_TABLE};
 use super::connect::Types;
-use super::event::Event;
+use super::event::{Event, bare_key};
 use super::object::Object;
 use super::old_row::Columns;
 use super::row::RowReader;
@@ -19,6 +19,9 @@ use crate::formats::Dialect;
 use crate::input::Rows;
 
 const SEVERAL_ROWS: Unreadable = Unreadable("a list of rows in one record");
+const BINARY_KEY: Unreadable = Unreadable(
+    "a table's row whose key is not text, JSON, or Avro with a schema that the registry has (give --schema-registry, or change Debezium's key.converter)",
+);
 const TABLE_FOR_EVENTS: Unreadable = Unreadable(
     "a Debezium event, which --link does not read (mirror the table with --columns and --debezium-set-up)",
 );
@@ -65,6 +68,27 @@ struct Outer<'a> {
 pub fn schema_id(value: &[u8]) -> Option<u32> {
     let &[0, 0, a, b, c, _, ..] = value else { return None };
     Some(u32::from_be_bytes([0, a, b, c]))
+}
+
+/// The names in a record's `key`, unless it is a single value.
+fn fields_of_key(key: &[u8], schemas: &Schemas) -> Result<Option<String>> {
+    let of_json = |json: &[u8]| {
+        let object = serde_json::from_slice::<Object>(json).ok()?;
+        Some(Vec::from_iter(object.fields().map(|it| it.0)).join(","))
+    };
+    if let Some(fields) = key.strip_prefix(b"Struct{") {
+        let fields = String::from_utf8_lossy(fields);
+        let names = fields.split(',').filter_map(|it| Some(it.split_once('=')?.0));
+        return Ok(Some(Vec::from_iter(names).join(",")));
+    }
+    if let Some(Schema::Avro(avro)) = schema_id(key).and_then(|id| schemas.get(&id)).map(|it| &**it)
+    {
+        return Ok(of_json(avro.to_text(&key[5..]).context("in its key")?.as_bytes()));
+    }
+    let fields = bare_key(key).and_then(of_json);
+    // What passes for a schema's id is no part of the key, so two binary numbers could become one.
+    ensure!(fields.is_some() || !matches!(key, [0, _, _, _, _, ..]), BINARY_KEY);
+    Ok(fields)
 }
 
 impl<'a> Decoder<'a, '_> {
@@ -194,7 +218,7 @@ impl<'a> Decoder<'a, '_> {
         if self.is_keyed {
             let of = if is_event { Change::of_event } else { Change::of_flattened };
             let (change, read) = of(object, &mut reader)?;
-            self.change = Some(change.with_fields_of(key));
+            self.change = Some(Change { key_fields: fields_of_key(key, self.schemas)?, ..change });
             return read;
         }
         if !is_event {

@@ -4,6 +4,7 @@
 //! or the zero of its type. Nothing in the event says so, and a whole row can have those values too.
 
 use super::connect::Types;
+use super::event::bare_key;
 use super::object::Object;
 
 const ZEROS: [&str; 4] = ["", "0", "false", "00000000-0000-0000-0000-000000000000"];
@@ -54,6 +55,12 @@ impl Columns<'_> {
     pub fn is_filler_in(&self, row: &Object, place: usize) -> bool {
         let name = &self.names[place];
         row.field(name).ok().is_none_or(|it| self.is_filler(name, &it))
+    }
+
+    /// Whether the record's key is in JSON, and has the column at `place`. No update then changes that.
+    pub fn is_in_key(&self, place: usize) -> bool {
+        let key = bare_key(self.key).and_then(|it| serde_json::from_slice::<Object>(it).ok());
+        key.is_some_and(|it| it.has(&self.names[place]))
     }
 
     fn is_filler(&self, name: &str, value: &str) -> bool {

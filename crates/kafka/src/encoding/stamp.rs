@@ -17,6 +17,8 @@ pub struct Stamp {
     pub reach: u128,
     /// When it committed, by the database's clock.
     pub time: i64,
+    /// If a whole transaction has that `place`, which is then odd, where this change lies in one server's files.
+    pub offset: Option<u128>,
 }
 
 impl Stamp {
@@ -31,14 +33,14 @@ impl Stamp {
             u128::from_str_radix(&last.unwrap_or(&text).replace(':', ""), 16).ok()
         };
         let (gtid, file) = (text("gtid"), text("file"));
-        let (origin, place, committed) = if let Some((origin, count)) =
-            numbered(gtid.as_deref(), [':', '-'])
-        {
-            // Each MySQL server has files of its own, but all agree on this.
-            (origin, count, None)
-        } else if let Some(position) = number("pos") {
-            let (name, count) = numbered(file.as_deref(), ['.'; 2]).unwrap_or_default();
-            (name, (count << 40).saturating_add(position), None)
+        let (name, files) = numbered(file.as_deref(), ['.'; 2]).unwrap_or_default();
+        let in_files = number("pos").map(|it| (files << 40).saturating_add(it));
+        let gtid = numbered(gtid.as_deref(), [':', '-']);
+        let (origin, place, committed) = if let Some((origin, count)) = gtid {
+            // Each MySQL server has files of its own, but all agree on this. Its repeats stand just below.
+            (origin, 2 * count + 1, None)
+        } else if let Some(place) = in_files {
+            (name, place, None)
         } else if let Some(place) = number("lsn") {
             // PostgreSQL's begins with the place of the commit before.
             let sequence = text("sequence");
@@ -58,6 +60,7 @@ impl Stamp {
             place,
             reach: committed.unwrap_or(0).max(place),
             time: text("ts_ms").and_then(|it| it.parse().ok()).unwrap_or(0),
+            offset: gtid.map(|_| in_files.unwrap_or(0)),
         })
     }
 }

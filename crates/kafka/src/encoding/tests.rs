@@ -288,6 +288,47 @@ fn the_delete_of_a_whole_row_with_a_null_changes_nothing() {
 }
 
 #[test]
+fn an_update_whose_old_pair_is_not_shown_needs_a_word_but_an_old_round_keeps_its_rows() {
+    let until = "2100-01-01T00:00:00Z";
+    let word = Hints { whole_old_rows: true, ..Hints::default() };
+    for (name, connector, before) in
+        [("links", "sqlserver", r#"{"from":5,"to":null}"#), ("sightings", "postgresql", "null")]
+    {
+        let update = format!(
+            r#"{{"op":"u","before":{before},"after":{{"from":5,"to":7,"until":"{until}"}},"source":{{"connector":"{connector}"}}}}"#
+        );
+        assert!(rows_with(&NO_HINTS, name, &update).unwrap_err().contains("--move-to-keys"));
+        let rows = rows_with(&word, name, &update).unwrap();
+        let read =
+            |dialect, key: &[u8]| decode(dialect, name, &Schemas::new(), key, update.as_bytes()).0;
+        assert_eq!(read(Dialect { format: 5, hints: &NO_HINTS }, b""), rows);
+        assert_eq!(read(today(&NO_HINTS), br#"{"from":5,"to":7}"#) == rows, name == "sightings");
+    }
+}
+
+#[test]
+fn the_fields_of_a_key_are_known_in_every_encoding_and_a_binary_one_is_refused() {
+    let avro = r#"{"type":"record","name":"Key","fields":[{"name":"tenant","type":"int"},{"name":"id","type":"int"}]}"#;
+    let avro = Schema::Avro(Avro::new(avro, &[], true).unwrap().into());
+    let schemas = Schemas::from([(7, Arc::new(avro)), (8, Arc::new(Schema::Unknown))]);
+    let (names, dialect) = (["from", "to", "delta"].map(String::from), today(&NO_HINTS));
+    for (key, fields) in [
+        (r#"{"tenant":1,"id":2}"#, Some("tenant,id")),
+        ("Struct{tenant=1,id=2}", Some("tenant,id")),
+        ("\0\0\0\0\x07\x02\x04", Some("tenant,id")),
+        ("\0\0\0\0\x08\x02\x04", None),
+        ("\0\0\0\0\x01\0\0\x05", None),
+    ] {
+        let mut decoder =
+            Decoder::new(Rows::new(input("links"), dialect), &names, &schemas, dialect);
+        decoder.is_keyed = true;
+        let read = decoder.read(key.as_bytes(), br#"{"op":"d","before":null}"#, false);
+        assert_eq!(stops(read), fields.is_none());
+        assert_eq!(decoder.change.and_then(|it| it.key_fields).as_deref(), fields);
+    }
+}
+
+#[test]
 fn ids_keep_their_spelling_but_an_old_round_keeps_its_rows() {
     for (value, rows) in
         [("{0F-3A},b", "{0F-3A},b\n"), ("[::1],b", "[::1],b\n"), ("a,b,c\td", "\"a,b,c\",d\n")]

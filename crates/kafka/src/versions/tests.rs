@@ -18,12 +18,14 @@ struct Cluster {
     rows: BTreeMap<(String, String), (u128, Option<u64>)>,
     floors: BTreeMap<String, u128>,
     horizon: u128,
+    /// Whether the connector would have stopped, for a snapshot that removes nothing.
+    has_stopped: bool,
 }
 
 impl Cluster {
     fn new() -> Self {
-        let (rows, floors, horizon) = Default::default();
-        Self { mirror: Mirror::new("t"), rows, floors, horizon }
+        let (rows, floors, horizon, has_stopped) = Default::default();
+        Self { mirror: Mirror::new("t"), rows, floors, horizon, has_stopped }
     }
 
     /// Each record is a round, after which the connector restarts.
@@ -31,7 +33,9 @@ impl Cluster {
         let found = Found { partition, offset: 0, time: 0 };
         let value = if event.is_null() { String::new() } else { event.to_string() };
         let change = change_of(&format!(r#"{{"id":{key}}}"#), &value).0.unwrap();
-        let csv = String::from_utf8(self.mirror.follow(&[(found, change)], None).unwrap()).unwrap();
+        let keyed = self.mirror.follow(&[(found, change)], None).unwrap();
+        let csv = String::from_utf8(keyed.csv).unwrap();
+        self.has_stopped |= keyed.vain_snapshot.is_some();
         self.mirror = serde_json::from_str(&serde_json::to_string(&self.mirror).unwrap()).unwrap();
         for line in csv.lines().skip(1) {
             let [source, key, version, op, _, to, ""] = Vec::from_iter(line.split(','))[..] else {
@@ -274,6 +278,7 @@ fn the_links_mirror_the_table_and_no_repeat_changes_them_even_for_a_moment() {
             }
         }
         world.deliver_all();
+        assert!(!world.cluster.has_stopped);
     }
 }
 
@@ -358,7 +363,7 @@ fn a_snapshot_does_not_remove_a_later_row_that_has_passed_it_in_another_partitio
     let mut cluster = Cluster::new();
     cluster.take(1, 2, &event("c", 2, postgres(6, 6, ""), 6));
     cluster.take(0, 1, &event("r", 1, postgres(5, 5, "last"), 5));
-    assert_eq!(cluster.accounts(), [1, 2]);
+    assert_eq!((cluster.accounts(), cluster.has_stopped), (vec![1, 2], false));
 }
 
 #[test]
@@ -408,7 +413,7 @@ fn the_horizon_passes_repeats_but_no_transaction_however_long_it_has_been_open()
     use super::{HORIZON_EVERY, Origin, Stamp, Versions};
     let mut versions = Versions::default();
     let mut next = |place, reach: u64| {
-        let stamp = Stamp { log: 0, place, reach: reach.into(), time: reach as i64 };
+        let stamp = Stamp { log: 0, place, reach: reach.into(), time: reach as i64, offset: None };
         (versions.next(0, Origin::Log(stamp), 0).unwrap(), versions.horizon())
     };
     (10..3 * HORIZON_EVERY).for_each(|it| _ = next(it.into(), it));
@@ -416,33 +421,81 @@ fn the_horizon_passes_repeats_but_no_transaction_however_long_it_has_been_open()
     assert!(repeat.0 < repeat.1 && long.0 > long.1);
 }
 
-#[test]
-#[should_panic = "the row came back"]
-fn known_bug_a_repeat_under_one_gtid_shows_part_of_its_transaction_again() {
-    let at = |pos| json!({"gtid": "uuid:7", "file": "bin.01", "pos": pos, "ts_ms": 5});
-    assert!(
-        last_of(&[("c", 1, 1, at(1)), ("d", 1, 1, at(2)), ("c", 1, 1, at(1))]).is_empty(),
-        "the row came back"
-    );
-}
-
-#[test]
-#[should_panic = "the row came back"]
-fn known_bug_a_repeat_of_flattened_events_shows_old_rows_though_they_have_their_place() {
+/// The accounts after each of these changes to one key. Each is its account, GTID, offset and when it was read.
+fn under_gtids(changes: &[(Option<u64>, u64, u64, i64)]) -> Vec<Option<u64>> {
     let mut cluster = Cluster::new();
-    for (op, lsn) in [("c", 1), ("d", 2), ("c", 1)] {
-        cluster.take(0, 1, &json!({"id": 1, "from": 0, "to": 1, "__op": op, "__lsn": lsn}));
-    }
-    assert!(cluster.accounts().is_empty(), "the row came back");
+    let step = |&(to, gtid, pos, read_at): &(Option<u64>, u64, u64, i64)| {
+        let source =
+            json!({"gtid": format!("uuid:{gtid}"), "file": "bin.01", "pos": pos, "ts_ms": 5});
+        let op = to.map_or("d", |_| "u");
+        cluster.take(
+            0,
+            1,
+            &json!({"op": op, "after": {"from": 0, "to": to}, "source": source, "ts_ms": read_at}),
+        );
+        cluster.accounts().pop()
+    };
+    changes.iter().map(step).collect()
 }
 
 #[test]
-#[should_panic = "the deleted row stayed"]
-fn known_bug_a_snapshot_that_a_later_change_has_passed_removes_nothing() {
+fn a_repeat_under_one_gtid_shows_no_part_of_its_transaction_again() {
+    let crash = [
+        (Some(1), 7, 1, 0),
+        (None, 7, 2, 0),
+        (Some(1), 7, 1, 9000),
+        (None, 7, 2, 9000),
+        (Some(2), 7, 3, 9000),
+    ];
+    assert_eq!(under_gtids(&crash), [Some(1), None, None, None, Some(2)]);
+
+    // Another server repeats a transaction that is over.
+    let mut cluster = Cluster::new();
+    for (key, op, gtid, pos) in [(1, "c", 7, 1), (1, "d", 7, 2), (2, "d", 8, 3), (1, "c", 7, 50)] {
+        let source = json!({"gtid": format!("uuid:{gtid}"), "file": "bin.01", "pos": pos});
+        cluster.take(0, key, &json!({"op": op, "after": {"from": 0, "to": 1}, "source": source}));
+    }
+    assert_eq!(cluster.accounts(), [0; 0]);
+}
+
+#[test]
+fn a_transaction_ends_at_its_last_change_however_crashes_and_failovers_cut_it() {
+    for seed in 0..3000 {
+        let (mut dice, mut changes) = (fastrand::Rng::with_seed(seed), Vec::new());
+        // Each server has its own offsets, and a compressed transaction has only one.
+        let (starts, step) = ([(); 2].map(|()| dice.u64(..8)), dice.u64(..3));
+        let (attempts, mut written) = (dice.i64(1..6), 0);
+        for attempt in 1..=attempts {
+            let (start, first) = (starts[dice.usize(..2)], dice.u64(..=written));
+            let end = if attempt == attempts { 5 } else { dice.u64(first..=5) };
+            // Only a server's own offsets let it begin within a transaction.
+            let first = if starts[0] == starts[1] { first.min(4) } else { 0 };
+            changes.extend((first..end).map(|it| (Some(it), 7, start + it * step, attempt * 9000)));
+            written = written.max(end);
+        }
+        assert_eq!(under_gtids(&changes).pop(), Some(Some(4)), "seed {seed}: {changes:?}");
+    }
+}
+
+#[test]
+fn only_a_whole_event_of_a_known_log_may_be_repeated() {
+    let whole = |source| json!({"op": "c", "after": {"from": 0, "to": 1}, "source": source});
+    for (record, is_unplaced) in [
+        (json!({"id": 1, "from": 0, "to": 1, "__op": "c", "__lsn": 1}).to_string(), true),
+        (whole(json!({"connector": "mongodb", "ord": 1})).to_string(), true),
+        (whole(postgres(1, 1, "")).to_string(), false),
+        (String::new(), false),
+    ] {
+        assert_eq!(change_of(r#"{"id":1}"#, &record).0.unwrap().is_unplaced(), is_unplaced);
+    }
+}
+
+#[test]
+fn a_snapshot_that_a_later_change_has_passed_stops_the_connector_if_it_had_rows_to_remove() {
     let event = |op, to, lsn, part| json!({"op": op, "after": {"from": 0, "to": to}, "source": postgres(lsn, lsn as i64, part), "ts_ms": lsn});
     let mut cluster = Cluster::new();
     cluster.take(0, 3, &event("c", 3, 1, ""));
     cluster.take(1, 2, &event("c", 2, 6, ""));
     cluster.take(0, 1, &event("r", 1, 5, "last"));
-    assert_eq!(cluster.accounts(), [1, 2], "the deleted row stayed");
+    assert_eq!((cluster.accounts(), cluster.has_stopped), (vec![1, 2, 3], true));
 }

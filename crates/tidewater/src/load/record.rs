@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,7 @@ const MARK: &str = "loading-";
 const RECORD: &str = "load-";
 const SKETCH: &str = "load-rows-";
 const EVENTS: &str = "load-each-";
+const WITHDRAWN: &str = "nothing was sent, because another run of this load gave way to one that may have the same rows; run it again";
 /// How much of a path's end a mark keeps.
 const PATH_BYTES: usize = 200;
 /// The bookmarks of so many files are read or written side by side, since each takes round trips and a sync.
@@ -48,6 +49,9 @@ pub struct Record {
     pub batches: u64,
     /// None of those is in a later epoch than this.
     pub epoch: u64,
+    /// Whether its load has yet to rule out a rival that began at the same moment. Only such a record is withdrawn.
+    #[serde(default, rename = "new", skip_serializing_if = "std::ops::Not::not")]
+    pub is_tentative: bool,
     /// If the file starts again after a salvage, the last epoch that its batches had before.
     #[serde(skip)]
     pub old_epoch: Option<u64>,
@@ -136,6 +140,7 @@ impl Record {
             cluster,
             batches: 0,
             epoch: 0,
+            is_tentative: false,
             old_epoch,
             is_ordered,
         })
@@ -148,6 +153,33 @@ impl Record {
 
     pub async fn write(&self, client: &Client, key: &str) -> Result<()> {
         overwrite(client, &format!("{RECORD}{key}"), &serde_json::to_string(self)?).await
+    }
+}
+
+/// A file's record as it was found. It can be changed only if nobody else has changed it since.
+pub struct Tentative(Bookmark, Record);
+
+impl Tentative {
+    /// `None` if another run has confirmed the file.
+    pub async fn read(client: &Client, key: &str) -> Result<Option<Self>> {
+        let bookmark = client.bookmark(&format!("{RECORD}{key}")).await?;
+        let record = bookmark.json::<Record>()?.context(WITHDRAWN)?;
+        Ok(record.is_tentative.then_some(Self(bookmark, record)))
+    }
+
+    pub async fn confirm(self, client: &Client) -> Result<()> {
+        let Self(found, record) = self;
+        let (name, record) = (found.name.clone(), Record { is_tentative: false, ..record });
+        if !replace(client, found, serde_json::to_string(&record)?).await? {
+            let now = client.bookmark(&name).await?.json::<Record>()?;
+            ensure!(now.is_some_and(|it| !it.is_tentative), WITHDRAWN);
+        }
+        Ok(())
+    }
+
+    /// Returns false if another run has changed it. The samples stay, since one may be about to record it again.
+    pub async fn withdraw(self, client: &Client) -> Result<bool> {
+        replace(client, self.0, String::new()).await
     }
 }
 
@@ -175,7 +207,12 @@ impl Earlier {
 
     /// Adds a file, before any of its rows is sent.
     pub async fn remember(client: &Client, file: &CheckedFile, record: &Record) -> Result<()> {
-        if !record.is_ordered {
+        if record.is_tentative {
+            let found = client.bookmark(&format!("{RECORD}{}", file.key)).await?;
+            if found.value.is_empty() {
+                replace(client, found, serde_json::to_string(record)?).await?;
+            }
+        } else if !record.is_ordered {
             record.write(client, &file.key).await?;
         }
         if let Some(events) = &file.events {
@@ -203,12 +240,16 @@ fn is_of_input(name: &str, input: &str) -> bool {
     name.rsplit_once('@').is_none_or(|it| it.1 == input)
 }
 
+/// Returns false if the bookmark is no longer as it was `found`.
+async fn replace(client: &Client, found: Bookmark, value: String) -> Result<bool> {
+    match client.set_bookmark(&found.next(value)).await {
+        Err(error) if error.code() == Some("conflict") => Ok(false),
+        outcome => outcome.map(|()| true).context("cannot record the load's progress"),
+    }
+}
+
 /// Another run of the same load may write too, and what either writes is true.
 pub(super) async fn overwrite(client: &Client, name: &str, value: &str) -> Result<()> {
-    loop {
-        match client.set_bookmark(&client.bookmark(name).await?.next(value.into())).await {
-            Err(error) if error.code() == Some("conflict") => {}
-            outcome => return outcome.context("cannot record the load's progress"),
-        }
-    }
+    while !replace(client, client.bookmark(name).await?, value.into()).await? {}
+    Ok(())
 }

@@ -14,7 +14,7 @@ use super::events::Events;
 use super::keyed::KEYED_LINKS;
 use super::linked::seem_applied;
 use super::opening::Opening;
-use super::record::{Earlier, FILES_AT_ONCE, Mark, Record};
+use super::record::{Earlier, FILES_AT_ONCE, Mark, Record, Tentative};
 use super::sketch::Sketch;
 use crate::client::{self, Client};
 
@@ -52,7 +52,8 @@ impl Start<'_> {
     /// Marks every file that has rows to send. Returns all the marks of these files.
     pub async fn mark(&self) -> Result<Vec<Mark>> {
         let keys = BTreeSet::from_iter(self.files.iter().map(|it| &it.key));
-        let earlier = Earlier::read(self.client, self.input).await?;
+        let mut earlier = Earlier::read(self.client, self.input).await?;
+        earlier.records.retain(|key, it| !(it.is_tentative && keys.contains(key)));
         // Keyed rows may come twice, so a file's new load takes over from one that was left unfinished.
         let are_keyed = self.input == KEYED_LINKS;
         let is_of = |mark: &Mark, file: &CheckedFile| {
@@ -67,7 +68,10 @@ impl Start<'_> {
         let records = Vec::from_iter(self.files.iter().map(|file| Record::read(self.client, file)));
         let records: Vec<_> = stream::iter(records).buffered(FILES_AT_ONCE).try_collect().await?;
         let mut unfinished = Vec::new();
-        for (file, record) in self.files.iter().zip(records) {
+        for (file, mut record) in self.files.iter().zip(records) {
+            record.is_tentative = !self.allows_overlap
+                && record.batches == 0
+                && !earlier.records.contains_key(&file.key);
             let mark = Mark::new(&file.key, &file.path)?;
             ensure!(
                 are_keyed
@@ -125,28 +129,35 @@ impl Start<'_> {
             }
             remembered?;
         }
-        if !self.allows_overlap {
-            self.refuse_rivals(&earlier, &ours[resumed..]).await?;
-        }
+        let new = unfinished.iter().filter(|it| it.2.is_tentative).map(|it| (&it.1.key, &it.1));
+        self.refuse_rivals(new.collect()).await?;
         Ok(ours)
     }
 
-    /// Of two loads that begin together, at least one finds the other once it has recorded its own files.
-    async fn refuse_rivals(&self, before: &Earlier, marks: &[Mark]) -> Result<()> {
-        let new = Vec::from_iter(marks.iter().filter(|it| !before.records.contains_key(&it.key)));
-        if new.is_empty() {
+    /// Of two loads that begin together, at least one finds the other once it has recorded its `new` files. A record is
+    /// confirmed only if it has stood since before that search, and then no twin of the load can withdraw it.
+    async fn refuse_rivals(&self, new: BTreeMap<&String, &Mark>) -> Result<()> {
+        let read = async |mark: &'_ Mark| {
+            anyhow::Ok(Tentative::read(self.client, &mark.key).await?.map(|it| (mark.clone(), it)))
+        };
+        let reads = Vec::from_iter(new.into_values().map(|it| read(it)));
+        let found: Vec<_> = stream::iter(reads).buffered(FILES_AT_ONCE).try_collect().await?;
+        let found = Vec::from_iter(found.into_iter().flatten());
+        if found.is_empty() {
             return Ok(());
         }
         let mut others = Earlier::read(self.client, self.input).await?;
-        new.iter().for_each(|it| _ = others.records.remove(&it.key));
-        let verdict = self.refuse_versions(&others);
-        if verdict.is_err() {
-            for mark in new {
-                Earlier::forget(self.client, &mark.key).await?;
-                mark.clear(self.client).await?;
+        found.iter().for_each(|it| _ = others.records.remove(&it.0.key));
+        if let Err(why) = self.refuse_versions(&others) {
+            for (mark, record) in found {
+                if record.withdraw(self.client).await? {
+                    mark.clear(self.client).await?;
+                }
             }
+            return Err(why);
         }
-        verdict
+        let writes = Vec::from_iter(found.into_iter().map(|it| it.1.confirm(self.client)));
+        stream::iter(writes).buffer_unordered(FILES_AT_ONCE).try_collect().await
     }
 
     /// Only one of two files with the same id would be applied.
