@@ -254,6 +254,27 @@ def test_a_load_that_gives_way_withdraws_no_file_that_its_twin_is_loading(node: 
     assert node.rows() == [(it, it + 1, 1) for it in accounts]
 
 
+def test_keyed_loads_that_a_quicker_one_has_passed_do_not_refuse_each_other(node: Loader) -> None:
+    """Both ask for the source's era before a third load has taken one, and are answered after."""
+    words = [PROGRAM, "load", node.write("a.csv", "id,from,to\n1,1,2\n"), "--key", "id", "--source", "a", "--to"]
+    direct, asked = node.address, []
+    have_asked = threading.Barrier(2, lambda: subprocess.run([*words, direct], cwd=node.folder, check=True))
+    have_chosen = threading.Barrier(2)
+
+    def hold_both(method: str, path: str) -> bool:
+        if method == "GET" and "era-" in path:
+            asked.append(path)
+            if len(asked) <= 2:
+                have_asked.wait(100)
+        elif method == "GET" and "key-" in path:
+            have_chosen.wait(100)
+        return False
+
+    with refusing(node, 503, "unavailable", hold_both):
+        loads = [subprocess.Popen([*words, node.address], cwd=node.folder) for _ in range(2)]
+        assert [it.wait(100) for it in loads] == [0, 0]
+
+
 def test_a_partition_with_the_rows_of_an_earlier_one_is_not_skipped(node: Loader) -> None:
     node.load(node.write("day=1/a.csv", links([7])))
     assert "loaded already" in node.load(node.write("moved/day=1/a.csv", links([7])))

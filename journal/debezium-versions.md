@@ -50,7 +50,8 @@ snapshot, in a partition that has none of its rows, and that the snapshot's floo
 sends no floor. It takes partitions that arrive out of the order of their timestamps.
 
 Counting a transaction's events would order them under one GTID. But a producer's retry raises the count, and after a
-crash the rest of that transaction would then lose. [Offsets in one server's files](bugs/a-repeat-under-one-gtid-showed-old-rows.md) order them instead.
+crash the rest of that transaction would then lose.
+[Offsets in one server's files](bugs/a-repeat-under-one-gtid-showed-old-rows.md) order them instead.
 
 ## The cost
 

@@ -6,8 +6,8 @@ until the operator has taken a snapshot and cleared the old sums.
 ## The problem
 
 Every Debezium connector of release 0.5 adds and takes back signed links. Its sums are wrong for good after a parallel,
-skipped or expired snapshot. The only way to keys was a new cluster, since the cluster cannot tell which part of a pair's
-sum is whose.
+skipped or expired snapshot. The only way to keys was a new cluster, since the cluster cannot tell which part of a
+pair's sum is whose.
 
 ## Options
 
@@ -23,8 +23,8 @@ These were decided by what can go wrong. Only the last was built.
 | **Switch in place, say `loading`, and let the operator unlink an export** | Chosen. |
 
 A round holds `keyed_from`, the first batch that goes to `keyed_links`, so a restored cluster gets each old batch in its
-old input. The bookmark is set before that batch, also when it is sent again. The switch waits for the first records that
-can be read with keys, since a table with a `delta` would otherwise be stuck.
+old input. The bookmark is set before that batch, also when it is sent again. The switch waits for the first records
+that can be read with keys, since a table with a `delta` would otherwise be stuck.
 
 The cost is two steps by the operator, and removed links that stay until the second. A table that shares pairs with
 another sender still needs a new cluster.

@@ -32,10 +32,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | Entry | In short |
 |---|---|
 | [a-first-load-of-many-merchants-outgrows-the-forecast](a-first-load-of-many-merchants-outgrows-the-forecast.md) | A first load of many merchants outgrew the memory forecast |
+| [a-repeat-under-one-gtid-showed-old-rows](a-repeat-under-one-gtid-showed-old-rows.md) | A repeat under one GTID showed old rows |
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [checkups-took-more-than-their-share](checkups-took-more-than-their-share.md) | Checkups took more than their share of a slow link |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
-| [debezium-new-primary-key-left-old-links](debezium-new-primary-key-left-old-links.md) | A new primary key left a table's old links |
 | [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
 | [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
 | [kafka-counts-flattened-events-as-inserts](kafka-counts-flattened-events-as-inserts.md) | Flattened Debezium events counted as inserts |
@@ -58,7 +58,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [stranded-load-makes-a-recovery-late](stranded-load-makes-a-recovery-late.md) | A load that rests unsaved makes a recovery late |
 | [tests-can-pass-without-testing](tests-can-pass-without-testing.md) | Three tests could pass without reaching their case |
 | [tiny-costly-epochs-outrun-the-limit](tiny-costly-epochs-outrun-the-limit.md) | Tiny but costly epochs outrun the limit on unsaved work |
-| [two-loads-at-once-miss-their-overlap](two-loads-at-once-miss-their-overlap.md) | Two loads that began together missed their overlap |
 | [two-resumed-nodes-elect-a-false-entry](two-resumed-nodes-elect-a-false-entry.md) | Two resumed nodes got a false entry elected |
 | [write-during-an-append-passes-for-our-own](write-during-an-append-passes-for-our-own.md) | Another program's write, during an append of fragments, passed for the node's own |
 | [wrong-guess-restarts-every-replica](wrong-guess-restarts-every-replica.md) | A wrong guess restarts every replica |
@@ -79,11 +78,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-leaders-own-uploads-depose-it](a-leaders-own-uploads-depose-it.md) | A leader's own uploads can depose it |
 | [a-leaders-racing-clock-stopped-all-commits](a-leaders-racing-clock-stopped-all-commits.md) | A leader's racing clock stopped all commits |
 | [a-long-list-of-ignored-accounts-was-refused](a-long-list-of-ignored-accounts-was-refused.md) | A list of 300 ignored accounts was refused for good |
+| [a-misspelt-field-of-json-events-lost-links](a-misspelt-field-of-json-events-lost-links.md) | A misspelt field of JSON events lost links |
+| [a-passed-snapshot-removed-nothing-in-silence](a-passed-snapshot-removed-nothing-in-silence.md) | A snapshot that a change had passed removed nothing, in silence |
 | [a-plan-miscounted-its-probes](a-plan-miscounted-its-probes.md) | A segment could believe that it had probed all its links out |
 | [a-probe-was-left-behind](a-probe-was-left-behind.md) | A probe was withdrawn twice, and another never |
 | [a-quote-in-a-header-drops-the-rows](a-quote-in-a-header-drops-the-rows.md) | A quote inside a name of a CSV header dropped the rows of an acknowledged batch |
 | [a-reelected-leader-knew-of-no-holds](a-reelected-leader-knew-of-no-holds.md) | A leader that restarted and led again knew of no holds |
 | [a-released-load-of-flags-was-applied-again](a-released-load-of-flags-was-applied-again.md) | A file of flags that the last release had loaded was applied again |
+| [a-repeat-of-flattened-events-showed-old-rows](a-repeat-of-flattened-events-showed-old-rows.md) | A repeat of flattened events showed old rows |
 | [a-replaced-leader-passed-for-lost-records](a-replaced-leader-passed-for-lost-records.md) | A replaced Kafka leader passed for lost records |
 | [a-revoked-token-read-from-a-cut-off-node](a-revoked-token-read-from-a-cut-off-node.md) | A revoked token from `init` could read from a node that was cut off |
 | [a-revoked-token-read-metrics](a-revoked-token-read-metrics.md) | A node that had missed a revocation served its metrics to that token |
@@ -105,6 +107,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [alerts-stop-silently-in-a-rolling-upgrade](alerts-stop-silently-in-a-rolling-upgrade.md) | The stream of alerts goes silent in a rolling upgrade |
 | [an-expired-event-stopped-the-connector](an-expired-event-stopped-the-connector.md) | An expired event stopped the connector within a statement |
 | [an-unlucky-link-passed-for-a-poor-one](an-unlucky-link-passed-for-a-poor-one.md) | An unlucky link passed for a poor one |
+| [an-update-without-its-old-pair-was-applied](an-update-without-its-old-pair-was-applied.md) | An update that did not show its old pair was applied without keys |
 | [an-upgrade-just-after-a-checkpoint-is-refused](an-upgrade-just-after-a-checkpoint-is-refused.md) | An upgrade that was asked for just after a checkpoint was refused |
 | [an-upgrade-rewrites-a-final-alert](an-upgrade-rewrites-a-final-alert.md) | An upgrade from release b7f5093d rewrote a final alert |
 | [archive-began-without-its-store](archive-began-without-its-store.md) | Epochs were lost to an archive whose first backup could not be written |
@@ -163,6 +166,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [debezium-decimals-became-base64-ids](debezium-decimals-became-base64-ids.md) | Debezium's decimals became Base64 ids if the JSON had no schemas |
 | [debezium-first-snapshot-passed-for-a-second](debezium-first-snapshot-passed-for-a-second.md) | A table's only snapshot passed for a second |
 | [debezium-large-transaction-stopped-the-connector](debezium-large-transaction-stopped-the-connector.md) | One large transaction stopped the connector for good |
+| [debezium-new-primary-key-left-old-links](debezium-new-primary-key-left-old-links.md) | A new primary key left a table's old links |
 | [debezium-repeat-after-a-new-default-counted-twice](debezium-repeat-after-a-new-default-counted-twice.md) | A repeat counted twice if an unread column had got a default |
 | [debezium-repeated-unlink-dropped-a-link](debezium-repeated-unlink-dropped-a-link.md) | An unlink that Debezium repeated dropped a new link |
 | [debezium-repeats-from-mongodb-counted-twice](debezium-repeats-from-mongodb-counted-twice.md) | Debezium's repeats from MongoDB counted twice |
@@ -303,6 +307,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kept-checkpoint-is-dropped](kept-checkpoint-is-dropped.md) | A salvage, or a failing job, dropped the checkpoint that held the last copy |
 | [keyed-chains-in-a-rolling-upgrade](keyed-chains-in-a-rolling-upgrade.md) | A sender is told of another history during a rolling upgrade |
 | [keyed-loads-could-leave-or-remove-links](keyed-loads-could-leave-or-remove-links.md) | A keyed load could leave an old link, or remove a whole source |
+| [keyed-loads-that-began-together-chose-one-era](keyed-loads-that-began-together-chose-one-era.md) | Keyed loads that began together chose one era |
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
 | [lapse-of-one-hub-is-reserved-on-one-worker](lapse-of-one-hub-is-reserved-on-one-worker.md) | The lapse of one flagged device's sightings is mostly unreserved |
 | [lapsed-text-ids-filled-the-memory](lapsed-text-ids-filled-the-memory.md) | Lapsed text ids filled the memory, with no sighting in force |
@@ -594,6 +599,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [two-admins-revoked-each-other](two-admins-revoked-each-other.md) | Two administrators revoked each other, and left none |
 | [two-disks-of-five-were-not-enough](two-disks-of-five-were-not-enough.md) | Two whole disks of five could not be salvaged |
 | [two-full-disks-of-five-stop-checkpoints](two-full-disks-of-five-stop-checkpoints.md) | Two full disks of five stopped all checkpoints |
+| [two-loads-at-once-miss-their-overlap](two-loads-at-once-miss-their-overlap.md) | Two loads that began together missed their overlap |
 | [two-slow-disks-hold-up-a-save](two-slow-disks-hold-up-a-save.md) | Two slow disks of five hold up a save for minutes |
 | [two-thin-links-hold-up-input](two-thin-links-hold-up-input.md) | Two nodes of five on thin links hold up all input |
 | [uneven-closes-hold-back-batches](uneven-closes-hold-back-batches.md) | Batches are held back for a cut if closes come unevenly |

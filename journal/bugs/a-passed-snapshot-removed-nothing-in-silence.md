@@ -2,11 +2,11 @@
 
 **Fixed.**
 
-**How it showed.** A later change was read before all of a snapshot's rows. The snapshot then sent no floor, and the rows
-that it lacked stayed.
+**How it showed.** A later change was read before all of a snapshot's rows. The snapshot then sent no floor, and the
+rows that it lacked stayed.
 
-**Cause.** That change stands below the snapshot, so a floor would remove it. One at the snapshot's place in the log would
-remove a transaction that was open during it.
+**Cause.** That change stands below the snapshot, so a floor would remove it. One at the snapshot's place in the log
+would remove a transaction that was open during it.
 
 **Fix.** If the topic had earlier rows, the connector stops at the snapshot's last row, and asks for another.
 

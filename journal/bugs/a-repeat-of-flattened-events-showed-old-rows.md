@@ -2,8 +2,8 @@
 
 **Fixed.**
 
-**How it showed.** Flattened events, and those of a database whose log is not known, took their versions from the topic's
-order. So a repeat brought deleted links back while it lasted.
+**How it showed.** Flattened events, and those of a database whose log is not known, took their versions from the
+topic's order. So a repeat brought deleted links back while it lasted.
 
 **Fix.** A change with no place in a log stops the connector, unless `--never-repeats` says that Kafka Connect delivers
 exactly once. Rows without keys already had that rule.

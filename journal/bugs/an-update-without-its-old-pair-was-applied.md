@@ -7,7 +7,7 @@ whose old row was not logged stayed when its row moved.
 
 **Cause.** A missing old id was taken to mean that there was nothing to take back.
 
-**Fix.** Both stop the connector, until it is moved to keys or `--whole-old-rows` is given. A pair that is in the record's
-key cannot move, and passes.
+**Fix.** Both stop the connector, until it is moved to keys or `--whole-old-rows` is given. A pair that is in the
+record's key cannot move, and passes.
 
 **Test.** `an_update_whose_old_pair_is_not_shown_needs_a_word_but_an_old_round_keeps_its_rows`.

@@ -7,8 +7,7 @@ use siphasher::sip128::{Hasher128, SipHasher13};
 use tidewater::rows::{OtherColumn, Vouched};
 
 use super::debezium;
-use super::event::bare_key;
-use super::object::Object;
+use super::object::{Object, bare_key};
 use super::row::{RowReader, value_of};
 use super::stamp::{Stamp, hash_of};
 

@@ -5,7 +5,7 @@ use std::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 use siphasher::sip128::{Hasher128, SipHasher13};
 
-use super::object::Object;
+use super::object::{Object, bare_key};
 use super::row::RowReader;
 
 /// The fields of `source` that place an event in a database's log. `sequence` is not among them, since
@@ -151,17 +151,6 @@ impl Event {
             writing: Writing { hash: writing.finish(), read_at: time(event) },
         })
     }
-}
-
-/// A record's `key` without its schema, which can change from one writing to the next.
-pub(super) fn bare_key(key: &[u8]) -> Option<&[u8]> {
-    let envelope = serde_json::from_slice::<Object>(key).ok().filter(|it| it.has("schema"));
-    let bare = match envelope.and_then(|it| it.json("payload").ok()?) {
-        Some(payload) => payload.as_bytes(),
-        None if key.starts_with(&[0]) => key.get(5..).unwrap_or(&key[1..]),
-        None => key,
-    };
-    (!matches!(bare, b"" | b"null")).then_some(bare)
 }
 
 fn hash(value: impl Hash) -> EventId {

@@ -66,6 +66,17 @@ impl<'a> Object<'a> {
     }
 }
 
+/// A record's `key` without its schema, which can change from one writing to the next.
+pub(super) fn bare_key(key: &[u8]) -> Option<&[u8]> {
+    let envelope = serde_json::from_slice::<Object>(key).ok().filter(|it| it.has("schema"));
+    let bare = match envelope.and_then(|it| it.json("payload").ok()?) {
+        Some(payload) => payload.as_bytes(),
+        None if key.starts_with(&[0]) => key.get(5..).unwrap_or(&key[1..]),
+        None => key,
+    };
+    (!matches!(bare, b"" | b"null")).then_some(bare)
+}
+
 impl<'a> Deserialize<'a> for Object<'a> {
     fn deserialize<D: Deserializer<'a>>(json: D) -> Result<Self, D::Error> {
         json.deserialize_map(Self(SmallVec::new()))

@@ -4,8 +4,7 @@
 //! or the zero of its type. Nothing in the event says so, and a whole row can have those values too.
 
 use super::connect::Types;
-use super::event::bare_key;
-use super::object::Object;
+use super::object::{Object, bare_key};
 
 const ZEROS: [&str; 4] = ["", "0", "false", "00000000-0000-0000-0000-000000000000"];
 /// Debezium's connectors that run only if whole rows are logged.

@@ -27,8 +27,10 @@ impl Era {
 
     /// It is no less than the time in microseconds, since an export takes versions to a new cluster, but no bookmark.
     pub async fn next(client: &Client, input: &'static str, source: &str) -> Result<Self> {
+        // Loads that had read the clock first would all choose the number after a quicker one's.
+        let last = number_in(&bookmark(client, input, source).await?)?;
         let now = UNIX_EPOCH.elapsed().map_or(0, |it| it.as_micros() as u64);
-        let number = now.max(number_in(&bookmark(client, input, source).await?)? + 1);
+        let number = now.max(last + 1);
         Ok(Self { input, source: source.into(), number, token: RandomState::new().hash_one(now) })
     }
 

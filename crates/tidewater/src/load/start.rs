@@ -130,17 +130,17 @@ impl Start<'_> {
             remembered?;
         }
         let new = unfinished.iter().filter(|it| it.2.is_tentative).map(|it| (&it.1.key, &it.1));
-        self.refuse_rivals(new.collect()).await?;
+        self.refuse_rivals(BTreeMap::from_iter(new).into_values().collect()).await?;
         Ok(ours)
     }
 
     /// Of two loads that begin together, at least one finds the other once it has recorded its `new` files. A record is
     /// confirmed only if it has stood since before that search, and then no twin of the load can withdraw it.
-    async fn refuse_rivals(&self, new: BTreeMap<&String, &Mark>) -> Result<()> {
+    async fn refuse_rivals(&self, new: Vec<&Mark>) -> Result<()> {
         let read = async |mark: &'_ Mark| {
             anyhow::Ok(Tentative::read(self.client, &mark.key).await?.map(|it| (mark.clone(), it)))
         };
-        let reads = Vec::from_iter(new.into_values().map(|it| read(it)));
+        let reads = Vec::from_iter(new.into_iter().map(read));
         let found: Vec<_> = stream::iter(reads).buffered(FILES_AT_ONCE).try_collect().await?;
         let found = Vec::from_iter(found.into_iter().flatten());
         if found.is_empty() {
