@@ -2,67 +2,129 @@
 //!
 //! Its hash has a secret key, since whoever opens accounts chooses their ids. It is in parts that grow apart, so that
 //! no insertion holds the thread for long.
+//!
+//! It is a cuckoo table: an entry is in one of two buckets, each a cache line. So a search reads only what was fetched,
+//! and has no branch that the processor would have to foresee.
 
 use std::hash::BuildHasher;
+use std::hint::select_unpredictable;
+use std::mem::replace;
 
 use foldhash::quality::FixedState;
 
+use crate::fetch::prefetch;
+
 const PARTS: usize = 256;
+/// A table is in one part until it has more entries than this.
+const SMALL: usize = if cfg!(test) { 1 << 12 } else { 1 << 15 };
+/// How many entries a bucket has room for.
+const WAYS: usize = 5;
+/// An entry's buckets are at most so far apart, and thus on one page as a rule.
+const NEAR: usize = 16;
+/// An insertion moves at most so many other entries, before the part grows instead.
+const MOVES: usize = 100;
 
 #[derive(Clone, Copy, Default)]
-#[repr(C, packed)]
-struct Entry<V: Copy> {
-    id: u64,
-    value: V,
+#[repr(C, align(64))]
+struct Bucket<V> {
+    ids: [u64; WAYS],
+    values: [V; WAYS],
+    len: u32,
 }
 
-/// Open addressing with linear probing. It has an unused entry, unless it has no entries.
 #[derive(Clone, Default)]
-struct Part<V: Copy> {
-    entries: Vec<Entry<V>>,
+struct Part<V> {
+    buckets: Vec<Bucket<V>>,
     len: usize,
 }
 
 /// The default value means that the account is absent.
-pub struct Table<V: Copy> {
+pub struct Table<V> {
     hasher: FixedState,
-    parts: Box<[Part<V>; PARTS]>,
+    parts: Vec<Part<V>>,
 }
 
-impl<V: Copy + Default + PartialEq> Part<V> {
-    fn start(&self, hash: u64) -> usize {
-        (((hash >> 32) * self.entries.len() as u64) >> 32) as usize
+impl<V: Copy> Bucket<V> {
+    /// The bit of the entry that has this id.
+    #[inline(always)]
+    fn find(&self, id: u64) -> u32 {
+        let bits = (0..WAYS).fold(0, |bits, at| bits | u32::from(self.ids[at] == id) << at);
+        bits & ((1 << self.len) - 1)
+    }
+}
+
+impl<V: Copy + Default> Part<V> {
+    /// An entry's two buckets. The first is among all but the last [`NEAR`].
+    #[inline(always)]
+    fn choices(&self, hash: u64) -> [usize; 2] {
+        let first =
+            (((hash >> 32) * self.buckets.len().saturating_sub(NEAR) as u64) >> 32) as usize;
+        [first, first + 1 + hash as usize / PARTS % NEAR]
     }
 
-    fn next(&self, at: usize) -> usize {
-        if at + 1 == self.entries.len() { 0 } else { at + 1 }
+    /// An entry's bucket, and its place there.
+    #[inline(always)]
+    fn find(&self, id: u64, hash: u64) -> Option<(usize, usize)> {
+        let [a, b] = self.choices(hash);
+        let (in_b, in_a) = (self.buckets.get(b)?.find(id), self.buckets[a].find(id));
+        let place = (in_a | in_b).trailing_zeros() as usize;
+        (place < WAYS).then_some((select_unpredictable(in_a != 0, a, b), place))
     }
 
-    fn is_used(&self, at: usize) -> bool {
-        self.entries.get(at).is_some_and(|it| ({ it.value }) != V::default())
-    }
-
-    fn find(&self, id: u64, hash: u64) -> usize {
-        let mut at = self.start(hash);
-        while self.is_used(at) && { self.entries[at].id } != id {
-            at = self.next(at);
+    /// Adds an entry that it does not have. If there is no room, it returns that or another.
+    #[inline(always)]
+    fn try_add(
+        &mut self,
+        mut entry: (u64, V),
+        mut hash: u64,
+        hasher: &FixedState,
+    ) -> Option<(u64, V)> {
+        for moves in 0..MOVES {
+            let [a, b] = self.choices(hash);
+            let emptier = select_unpredictable(self.buckets[a].len <= self.buckets[b].len, a, b);
+            if let place @ ..WAYS = self.buckets[emptier].len as usize {
+                let bucket = &mut self.buckets[emptier];
+                (bucket.ids[place], bucket.values[place]) = entry;
+                bucket.len += 1;
+                return None;
+            }
+            let chance = hasher.hash_one((hash, moves)) as usize;
+            let (bucket, place) = (&mut self.buckets[[a, b][chance % 2]], chance / 2 % WAYS);
+            entry = (
+                replace(&mut bucket.ids[place], entry.0),
+                replace(&mut bucket.values[place], entry.1),
+            );
+            hash = hasher.hash_one(entry.0);
         }
-        at
+        Some(entry)
     }
 
-    fn resize(&mut self, entries: usize, hasher: &FixedState) {
-        let old = std::mem::replace(&mut self.entries, vec![Entry::default(); entries]);
-        for entry in old.into_iter().filter(|it| ({ it.value }) != V::default()) {
-            let at = self.find(entry.id, hasher.hash_one(entry.id));
-            self.entries[at] = entry;
+    #[inline(always)]
+    fn add(&mut self, entry: (u64, V), hash: u64, hasher: &FixedState) {
+        if let Some(left_over) = self.try_add(entry, hash, hasher) {
+            self.resize(2 * self.room(), Some(left_over), hasher);
         }
     }
+
+    fn room(&self) -> usize {
+        WAYS * self.buckets.len().saturating_sub(NEAR)
+    }
+
+    #[cold]
+    fn resize(&mut self, room: usize, more: Option<(u64, V)>, hasher: &FixedState) {
+        let buckets = vec![Bucket::default(); NEAR + room.div_ceil(WAYS)];
+        let old = replace(&mut self.buckets, buckets);
+        entries(&old).chain(more).for_each(|it| self.add(it, hasher.hash_one(it.0), hasher));
+    }
+}
+
+fn entries<V: Copy>(buckets: &[Bucket<V>]) -> impl Iterator<Item = (u64, V)> {
+    buckets.iter().flat_map(|it| it.ids.into_iter().zip(it.values).take(it.len as usize))
 }
 
 impl<V: Copy + Default + PartialEq> Table<V> {
     pub fn new(key: u64) -> Self {
-        let parts = Box::new(std::array::from_fn(|_| Part::default()));
-        Self { hasher: FixedState::with_seed(key), parts }
+        Self { hasher: FixedState::with_seed(key), parts: vec![Part::default()] }
     }
 
     pub fn len(&self) -> usize {
@@ -71,71 +133,77 @@ impl<V: Copy + Default + PartialEq> Table<V> {
 
     #[cfg(test)]
     pub fn entries(&self) -> impl Iterator<Item = (u64, V)> {
-        let entries = self.parts.iter().flat_map(|it| &it.entries).map(|it| (it.id, it.value));
-        entries.filter(|it| it.1 != V::default())
+        self.parts.iter().flat_map(|it| entries(&it.buckets))
+    }
+
+    /// An account's hash, and its part.
+    #[inline(always)]
+    fn hash(&self, id: u64) -> (u64, usize) {
+        let hash = self.hasher.hash_one(id);
+        (hash, hash as usize & (self.parts.len() - 1))
     }
 
     /// Makes room for so many accounts in all.
     pub fn reserve(&mut self, accounts: usize) {
-        let entries = accounts / PARTS * 3 / 2;
-        for part in self.parts.iter_mut().filter(|it| it.entries.len() < entries) {
-            part.resize(entries, &self.hasher);
+        if accounts > SMALL && self.parts.len() == 1 {
+            self.split();
         }
+        let room = accounts / self.parts.len() * 4 / 3;
+        for part in self.parts.iter_mut().filter(|it| it.room() < room) {
+            part.resize(room, None, &self.hasher);
+        }
+    }
+
+    #[cold]
+    fn split(&mut self) {
+        let old = replace(&mut self.parts, vec![Part::default(); PARTS]);
+        entries(&old[0].buckets).for_each(|(id, value)| self.set(id, value));
     }
 
     #[inline]
     pub fn prefetch(&self, id: u64) {
-        let hash = self.hasher.hash_one(id);
-        let part = &self.parts[hash as usize % PARTS];
-        // An entry is found within a line's length of its start, as a rule.
-        let (bytes, at) =
-            (part.entries.as_ptr().cast::<u8>(), part.start(hash) * size_of::<Entry<V>>());
-        [at, at + 59]
-            .into_iter()
-            .for_each(|it| branches::prefetch_read_data::<u8, 0>(bytes.wrapping_add(it)));
+        let (hash, index) = self.hash(id);
+        let part = &self.parts[index];
+        part.choices(hash).into_iter().for_each(|it| prefetch(&part.buckets, it));
     }
 
     #[inline]
     pub fn get(&self, id: u64) -> V {
-        let hash = self.hasher.hash_one(id);
-        let part = &self.parts[hash as usize % PARTS];
-        part.entries.get(part.find(id, hash)).map_or_else(V::default, |it| it.value)
+        let (hash, index) = self.hash(id);
+        let part = &self.parts[index];
+        part.find(id, hash).map_or_else(V::default, |(at, place)| part.buckets[at].values[place])
     }
 
     /// The value must not be the default.
     #[inline]
     pub fn set(&mut self, id: u64, value: V) {
         debug_assert!(value != V::default());
-        let hash = self.hasher.hash_one(id);
-        let index = hash as usize % PARTS;
+        let (hash, index) = self.hash(id);
         let part = &mut self.parts[index];
-        if 5 * (part.len + 1) > 4 * part.entries.len() {
-            // Each part grows by another factor, or all would fill in the same epoch.
-            part.resize(4 + part.len * (7 * PARTS / 4 + index / 2) / PARTS, &self.hasher);
-        }
-        let at = part.find(id, hash);
-        part.len += usize::from(!part.is_used(at));
-        part.entries[at] = Entry { id, value };
-    }
-
-    pub fn remove(&mut self, id: u64) {
-        let hash = self.hasher.hash_one(id);
-        let part = &mut self.parts[hash as usize % PARTS];
-        let (mut hole, room) = (part.find(id, hash), part.entries.len());
-        if !part.is_used(hole) {
+        if let Some((at, place)) = part.find(id, hash) {
+            part.buckets[at].values[place] = value;
             return;
         }
-        let behind = |at: usize, from: usize| if at >= from { at - from } else { at + room - from };
-        let mut at = part.next(hole);
-        while part.is_used(at) {
-            let entry = part.entries[at];
-            if behind(at, part.start(self.hasher.hash_one(entry.id))) >= behind(at, hole) {
-                part.entries[hole] = entry;
-                hole = at;
-            }
-            at = part.next(at);
+        part.len += 1;
+        if 8 * part.len > 7 * part.room() {
+            // Each part grows by another factor, or all would fill in the same epoch.
+            part.resize(WAYS + part.len * (3 * PARTS + index) / (2 * PARTS), None, &self.hasher);
         }
-        part.entries[hole] = Entry::default();
+        part.add((id, value), hash, &self.hasher);
+        if part.len > SMALL && self.parts.len() == 1 {
+            self.split();
+        }
+    }
+
+    #[inline]
+    pub fn remove(&mut self, id: u64) {
+        let (hash, index) = self.hash(id);
+        let part = &mut self.parts[index];
+        let Some((at, place)) = part.find(id, hash) else { return };
+        let bucket = &mut part.buckets[at];
+        bucket.len -= 1;
+        let last = bucket.len as usize;
+        (bucket.ids[place], bucket.values[place]) = (bucket.ids[last], bucket.values[last]);
         part.len -= 1;
     }
 }
@@ -143,8 +211,19 @@ impl<V: Copy + Default + PartialEq> Table<V> {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
+    use std::hash::BuildHasher;
 
     use super::Table;
+
+    #[test]
+    fn ids_that_want_the_same_buckets_are_all_kept() {
+        let mut table = Table::<u32>::new(7);
+        let is_alike = |id: &u64| table.hasher.hash_one(id) & (0xF << 60 | 0xF00) == 0;
+        let ids = Vec::from_iter((0..).filter(is_alike).take(500));
+        ids.iter().zip(1..).for_each(|(&id, value)| table.set(id, value));
+        assert!(ids.iter().zip(1..).all(|(&id, value)| table.get(id) == value));
+        assert_eq!((table.len(), table.entries().count()), (500, 500));
+    }
 
     #[test]
     fn a_table_equals_a_plain_map() {
@@ -165,5 +244,6 @@ mod tests {
             }
         }
         assert_eq!(table.len(), model.len());
+        assert_eq!(BTreeMap::from_iter(table.entries()), model);
     }
 }

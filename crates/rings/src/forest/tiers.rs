@@ -160,7 +160,7 @@ impl<'a> Forest<'a> {
 
     #[inline]
     pub fn prefetch_to_weigh(&self, slot: u32) {
-        self.lower.graph.prefetch_to_write(slot);
+        self.lower.graph.prefetch_vertex(slot);
         self.lower.weights.prefetch_to_write(slot);
     }
 

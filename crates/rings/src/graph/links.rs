@@ -148,9 +148,14 @@ impl Graph<'_> {
         prefetch(&self.vertices, slot as usize);
     }
 
-    #[inline]
-    pub fn prefetch_to_write(&self, slot: u32) {
-        self.vertices.prefetch_to_write(slot);
+    /// Fetches what a change to a link needs besides its two vertices.
+    #[inline(always)]
+    pub fn prefetch_link(&self, a: u32, b: u32) {
+        self.prefetch_list(a, b);
+        self.prefetch_list(b, a);
+        if self.at(a).may_share_row(self.at(b)) {
+            self.cache.sums.prefetch(a, b);
+        }
     }
 
     /// Fetches the part of a vertex's list that would have `far`.

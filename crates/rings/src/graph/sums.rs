@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 
 use bytemuck::{Pod, Zeroable};
-use foldhash::fast::FixedState;
-use hashbrown::HashMap;
 use tidewater_dataflow::Cells;
+
+use crate::table::Table;
 
 #[derive(Clone, Copy, Default, Pod, Zeroable)]
 #[repr(C)]
@@ -15,12 +15,22 @@ pub struct Row {
 }
 
 /// Finds the rows. It is not saved.
-#[derive(Default)]
 pub struct Sums {
-    rows: HashMap<[u32; 2], u32, FixedState>,
+    /// By [`key`], how many rows there are up to a link's own.
+    rows: Table<u32>,
     free: Vec<u32>,
     /// The links whose sum is below zero, from each end.
     debts: BTreeSet<(u32, u32)>,
+}
+
+fn key(a: u32, b: u32) -> u64 {
+    u64::from(a.min(b)) << 32 | u64::from(a.max(b))
+}
+
+impl Default for Sums {
+    fn default() -> Self {
+        Self { rows: Table::new(0), free: Vec::new(), debts: BTreeSet::new() }
+    }
 }
 
 impl Sums {
@@ -30,27 +40,37 @@ impl Sums {
             if sum == 0 {
                 sums.free.push(index);
             } else {
-                sums.rows.insert([a, b], index);
+                sums.rows.set(key(a, b), index + 1);
             }
             sums.debts.extend([(a, b), (b, a)].into_iter().filter(|_| sum < 0));
         }
         sums
     }
 
+    #[inline]
+    pub fn prefetch(&self, a: u32, b: u32) {
+        self.rows.prefetch(key(a, b));
+    }
+
+    #[inline]
     pub fn get(&self, rows: &[Row], a: u32, b: u32) -> Option<i64> {
-        self.rows.get(&[a.min(b), a.max(b)]).map(|&index| rows[index as usize].sum)
+        self.rows.get(key(a, b)).checked_sub(1).map(|index| rows[index as usize].sum)
     }
 
     pub fn set(&mut self, rows: &mut Cells<Row>, a: u32, b: u32, old: i64, new: i64) {
-        let ends = [a.min(b), a.max(b)];
+        let found = self.rows.get(key(a, b)).checked_sub(1);
         if let 0 | 1 = new {
-            let index = self.rows.remove(&ends).expect("the old sum has a row");
+            let index = found.expect("the old sum has a row");
+            self.rows.remove(key(a, b));
             *rows.at_mut(index) = Row::default();
             self.free.push(index);
         } else {
-            let unused = || self.free.pop().unwrap_or_else(|| rows.push(Row::default()));
-            let index = *self.rows.entry(ends).or_insert_with(unused);
-            *rows.at_mut(index) = Row { ends, sum: new };
+            let index = found.unwrap_or_else(|| {
+                let index = self.free.pop().unwrap_or_else(|| rows.push(Row::default()));
+                self.rows.set(key(a, b), index + 1);
+                index
+            });
+            *rows.at_mut(index) = Row { ends: [a.min(b), a.max(b)], sum: new };
         }
         for link in [(a, b), (b, a)] {
             if old >= 0 && new < 0 {

@@ -35,8 +35,7 @@ impl Shard<'_> {
                 self.forest.graph().prefetch_vertex(ends[1]);
             }
             for &[key, far] in &ends[..group.len()] {
-                self.forest.graph().prefetch_list(key, far);
-                self.forest.graph().prefetch_list(far, key);
+                self.forest.graph().prefetch_link(key, far);
             }
             ends.into_iter()
                 .zip(group)

@@ -48,13 +48,10 @@ impl Batch {
         for group in self.added.chunks(GROUP).chain(self.removed.chunks(GROUP)) {
             let graph = forest.graph();
             for &(a, b, _) in group {
-                graph.prefetch_to_write(a);
-                graph.prefetch_to_write(b);
+                graph.prefetch_vertex(a);
+                graph.prefetch_vertex(b);
             }
-            for &(a, b, _) in group {
-                graph.prefetch_list(a, b);
-                graph.prefetch_list(b, a);
-            }
+            group.iter().for_each(|&(a, b, _)| graph.prefetch_link(a, b));
             group.iter().for_each(|&(a, b, delta)| _ = forest.add(a, b, delta.into(), witness));
         }
         self.added.clear();
