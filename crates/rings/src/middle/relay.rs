@@ -3,22 +3,55 @@
 //! The invariant, between repairs: each such label in a tree was last sent what `trees` has for that tree, unless that is
 //! `None`. Nothing here is saved, since at a cut the labels have been told just what the forest and the top say.
 
+use bytemuck::{Pod, Zeroable};
 use fixedbitset::FixedBitSet;
 use smallvec::SmallVec;
+use tidewater_dataflow::Array;
 
 use super::holders::Holders;
 use crate::fetch::{BURST, prefetch};
 use crate::forest::{Forest, Tier, Tree, Witness};
 use crate::graph::Vertex;
 use crate::ids::{Home, Slot};
+use crate::look_up::Ring;
 use crate::shard::Verdicts;
 use crate::top::{FromTop, Labels, Verdict};
 
 /// A label's tree when it was last looked at, and the alias that it was last sent, or 0.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Pod, Zeroable)]
+#[repr(C)]
 struct Told {
     tree: u32,
     alias: u32,
+}
+
+/// A [`Verdict`] that never lies in two cache lines, or zeros for none. An alias has a size that no ring has.
+#[derive(Clone, Copy, PartialEq, Pod, Zeroable)]
+#[repr(C)]
+struct Packed {
+    id: u64,
+    size: u64,
+}
+
+impl Packed {
+    #[inline]
+    fn of(verdict: Option<Verdict>) -> Self {
+        match verdict {
+            None => Self::zeroed(),
+            Some(Verdict::Giant(alias)) => Self { id: alias.into(), size: u64::MAX },
+            // For a moment a ring may have no accounts.
+            Some(Verdict::Ring(Ring { id, size })) => Self { id, size: size + 1 },
+        }
+    }
+
+    #[inline]
+    fn verdict(self) -> Option<Verdict> {
+        match self.size {
+            0 => None,
+            u64::MAX => Some(Verdict::Giant(self.id as u32)),
+            size => Some(Verdict::Ring(Ring { id: self.id, size: size - 1 })),
+        }
+    }
 }
 
 /// What the relay reads.
@@ -32,9 +65,9 @@ pub struct View<'a, 'f> {
 
 #[derive(Default)]
 pub struct Relay {
-    slots: Vec<Told>,
+    slots: Array<Told>,
     /// In each tier, the verdict of each tree.
-    trees: [Vec<Option<Verdict>>; 2],
+    trees: [Array<Packed>; 2],
     /// In each tier, what may have changed since the labels were told, and the trees that had no label then.
     changed_slots: [Vec<Slot>; 2],
     changed_trees: [Vec<u32>; 2],
@@ -70,8 +103,11 @@ impl Relay {
     pub fn of(view: View) -> Self {
         let mut relay = Self::default();
         for tier in [Tier::Lower, Tier::Upper] {
-            let trees = 0..view.forest.trees(tier).len() as u32;
-            relay.trees[tier as usize] = trees.map(|it| relay.verdict(view, tier, it)).collect();
+            let mut trees = Array::zeros(view.forest.trees(tier).len());
+            (0..)
+                .zip(&mut *trees)
+                .for_each(|(tree, it)| *it = Packed::of(relay.verdict(view, tier, tree)));
+            relay.trees[tier as usize] = trees;
         }
         relay.changed_slots[LOWER].extend(1..view.forest.graph().len());
         relay.tell(view, &mut |_, _| {});
@@ -130,9 +166,9 @@ impl Relay {
     /// Tells the labels what has changed. The forest must have been repaired and published.
     pub fn tell(&mut self, view: View, out: &mut impl FnMut(Home, FromTop)) {
         let forest = view.forest;
-        self.slots.resize(forest.graph().len() as usize, Told::default());
+        self.slots.grow_to(forest.graph().len() as usize);
         for tier in [Tier::Lower, Tier::Upper] {
-            self.trees[tier as usize].resize(forest.trees(tier).len(), None);
+            self.trees[tier as usize].grow_to(forest.trees(tier).len());
         }
         let mut lower = std::mem::take(&mut self.changed_trees[LOWER]);
         for tree in std::mem::take(&mut self.changed_trees[UPPER]) {
@@ -153,8 +189,9 @@ impl Relay {
     #[inline]
     fn revise(&mut self, view: View, tier: Tier, tree: u32) -> Option<Verdict> {
         let verdict = self.verdict(view, tier, tree);
-        let old = std::mem::replace(&mut self.trees[tier as usize][tree as usize], verdict);
-        verdict.filter(|_| old != verdict)
+        let old =
+            std::mem::replace(&mut self.trees[tier as usize][tree as usize], Packed::of(verdict));
+        verdict.filter(|_| old != Packed::of(verdict))
     }
 
     fn tell_trees(&mut self, view: View, trees: &[u32], out: &mut impl FnMut(Home, FromTop)) {
@@ -174,7 +211,13 @@ impl Relay {
             slots.iter().for_each(|&it| prefetch(&self.slots, it as usize));
             for (slot, it) in slots.iter().map(|&it| (it, graph.at(it))) {
                 if it.home().is_none() {
-                    self.send(view, slot, it.tree, self.trees[LOWER][it.tree as usize], out);
+                    self.send(
+                        view,
+                        slot,
+                        it.tree,
+                        self.trees[LOWER][it.tree as usize].verdict(),
+                        out,
+                    );
                 }
             }
         });
@@ -192,7 +235,13 @@ impl Relay {
         for &slot in slots {
             let vertex = view.forest.graph().at(slot);
             if vertex.home().is_none() && self.slots[slot as usize].tree != vertex.tree {
-                self.send(view, slot, vertex.tree, self.trees[LOWER][vertex.tree as usize], out);
+                self.send(
+                    view,
+                    slot,
+                    vertex.tree,
+                    self.trees[LOWER][vertex.tree as usize].verdict(),
+                    out,
+                );
             }
         }
     }

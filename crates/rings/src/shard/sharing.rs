@@ -7,11 +7,12 @@
 //! Nothing here is saved. When an epoch has ended, all that was told is what the forest and the ghosts' labels say.
 
 use smallvec::SmallVec;
+use tidewater_dataflow::Array;
 
 use super::edges::Edges;
 use super::ghost_labels::GhostLabels;
 use super::ports::Ports;
-use crate::fetch::{GROUP, prefetch};
+use crate::fetch::{BURST, GROUP, prefetch};
 use crate::forest::{Forest, Tier, Totals, Witness};
 use crate::graph::Vertex;
 use crate::ids::{ABSENT, FIRST_PORT, Home, IN_NO_TREE, Label, Slot};
@@ -25,7 +26,7 @@ pub struct Sharing {
     middles: Middles,
     giant: u64,
     /// By slot, the port that others know for it.
-    told: Vec<u32>,
+    told: Array<u32>,
     /// The vertices whose port may have changed, besides those that the forest knows of.
     doubted: Vec<Slot>,
     /// By vertex of the upper forest: the ports of its tree and of its upper tree, if the top has that edge.
@@ -49,7 +50,7 @@ impl Sharing {
         let (ports, edges) = (Ports::of(forest, middles), Edges::new(workers));
         let mut it =
             Self { me, workers, middles, giant, told, doubted, lifted, ports, edges, early };
-        it.told = (0..forest.graph().len()).map(|slot| it.port_of(forest, slot)).collect();
+        (0..forest.graph().len()).for_each(|slot| *it.told(slot) = it.port_of(forest, slot));
         for (&port, slot) in it.told.iter().zip(0..) {
             ghosts.of(slot).iter().for_each(|&ghost| it.edges.count(port, ghost, 1));
         }
@@ -117,9 +118,8 @@ impl Sharing {
 
     #[inline]
     fn told(&mut self, slot: Slot) -> &mut u32 {
-        if self.told.len() <= slot as usize {
-            self.told.resize(slot as usize + 1, ABSENT);
-        }
+        const { assert!(ABSENT == 0) };
+        self.told.grow_to(slot as usize + 1);
         &mut self.told[slot as usize]
     }
 
@@ -221,7 +221,15 @@ impl Sharing {
             (forest.take_moved(Tier::Lower), forest.take_moved(Tier::Upper));
         let wishes = self.wishes(forest, ghosts, &moved);
         for tier in [Tier::Lower, Tier::Upper] {
-            for (number, told) in forest.take_touched(tier) {
+            let touched = forest.take_touched(tier);
+            for (at, &(number, told)) in touched.iter().enumerate() {
+                if at.is_multiple_of(BURST) {
+                    self.prefetch_trees(
+                        forest,
+                        tier,
+                        touched[at..].iter().take(BURST).map(|it| it.0),
+                    );
+                }
                 let wishes = if tier == Tier::Lower { &wishes[..] } else { &[] };
                 if self.publish_totals(forest, (tier, number), (told, wishes), witness, top) {
                     let mut members = Vec::new();
@@ -240,6 +248,17 @@ impl Sharing {
         let (me, workers) = (self.me, self.workers);
         self.edges
             .settle(|port, b, delta| top.push(ToTop::Edge { a: port * workers + me, b, delta }));
+    }
+
+    #[inline]
+    fn prefetch_trees(
+        &self,
+        forest: &Forest,
+        tier: Tier,
+        trees: impl Iterator<Item = u32> + Clone,
+    ) {
+        trees.clone().for_each(|it| forest.prefetch_tree(tier, it));
+        trees.for_each(|it| self.ports.prefetch(forest.tree(tier, it).label / self.workers));
     }
 
     /// For the trees that are about to get a label, in order: the class that is likeliest to be their neighbour's.

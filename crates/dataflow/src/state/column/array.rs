@@ -15,7 +15,8 @@ use memmap2::{MmapMut, MmapOptions};
 
 const HUGE_PAGE: usize = 2 << 20;
 
-pub(super) struct Array<T> {
+/// A growing array of plain values that is never copied once it is large, so that no step is long. It is not saved.
+pub struct Array<T> {
     start: *mut T,
     len: usize,
     room: usize,
@@ -27,7 +28,14 @@ enum Memory<T> {
     Mapped(MmapMut),
 }
 
+impl<T: Pod> Default for Array<T> {
+    fn default() -> Self {
+        Self::zeros(0)
+    }
+}
+
 impl<T: Pod> Array<T> {
+    /// So many elements whose bytes are all zero.
     pub fn zeros(len: usize) -> Self {
         const { assert!(size_of::<T>() > 0 && align_of::<T>() <= 4096) };
         let mut elements = Vec::new();
@@ -46,7 +54,7 @@ impl<T: Pod> Array<T> {
         self.len = self.len.max(len);
     }
 
-    pub fn truncate(&mut self, len: usize) {
+    pub(super) fn truncate(&mut self, len: usize) {
         bytemuck::fill_zeroes(&mut self[len..]);
         self.len = len;
     }

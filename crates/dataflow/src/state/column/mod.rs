@@ -28,6 +28,7 @@ use bytemuck::Pod;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_progress::{Epoch, SegmentSet};
 
+pub use self::array::Array;
 use self::contents::Contents;
 use self::item::Item;
 use self::pages::FirstSegment;
@@ -131,7 +132,9 @@ impl<T: Pod> Cells<'_, T> {
 
 impl<T: Pod> Drop for Cells<'_, T> {
     fn drop(&mut self) {
-        self.0.open.file();
+        if self.0.open.has_unfiled() {
+            self.0.open.file();
+        }
     }
 }
 

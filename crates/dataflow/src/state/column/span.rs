@@ -54,6 +54,11 @@ impl<T: Pod> Span<T> {
         }
     }
 
+    #[inline]
+    pub fn has_unfiled(&self) -> bool {
+        !self.recent.is_empty()
+    }
+
     /// Must come before the column is unlocked.
     #[inline(never)]
     pub fn file(&mut self) {
