@@ -39,3 +39,9 @@ impl Fetched {
         queue.get(at..self.0)
     }
 }
+
+/// Before one in sixteen of a stack's pops, the entries that those will take. Before any other, nothing.
+#[inline(always)]
+pub fn upcoming(stack: &[u32]) -> &[u32] {
+    if stack.len().is_multiple_of(16) { &stack[stack.len().saturating_sub(16)..] } else { &[] }
+}

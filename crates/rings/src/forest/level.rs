@@ -13,7 +13,7 @@ use super::least::{LARGE, Smallest};
 use super::tree::{Bounds, Totals, Tree};
 use super::witness::{Tier, Witness};
 use crate::change::mix;
-use crate::fetch::{BURST, prefetch, push_if};
+use crate::fetch::{BURST, prefetch, push_if, upcoming};
 use crate::graph::{Graph, SavedGraph, Vertex};
 
 /// A tree with one in so many of all vertices is found sooner by a scan than by a walk.
@@ -273,7 +273,7 @@ impl Level<'_> {
     }
 
     pub fn new_tree(&mut self, root: u32, witness: &mut impl Witness) -> u32 {
-        self.work.free_trees.iter().rev().nth(4).inspect(|&&it| self.prefetch_tree(it));
+        upcoming(&self.work.free_trees).iter().for_each(|&it| self.prefetch_tree(it));
         let tree = self.work.free_trees.pop().unwrap_or_else(|| self.trees.push(Tree::default()));
         let it = self.touch(tree, witness);
         assert_eq!(it.label, 0, "an empty tree has given up its label");

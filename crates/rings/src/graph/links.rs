@@ -337,7 +337,7 @@ impl Graph<'_> {
     }
 
     fn store(&mut self, list: &[u32], class: u8) -> u32 {
-        self.cache.free.upcoming(class).inspect(|&it| self.lists.prefetch_to_write(it));
+        self.cache.free.upcoming(class).iter().for_each(|&it| self.lists.prefetch_to_write(it));
         let first =
             self.cache.free.take(class).unwrap_or_else(|| self.lists.push_zeros(1 << class));
         for (at, &far) in (first..).zip(list) {

@@ -99,8 +99,8 @@ impl FreeLists {
         Some(first)
     }
 
-    /// The start of a list that will soon be taken.
-    pub fn upcoming(&self, class: u8) -> Option<u32> {
-        self.starts[class as usize].iter().rev().nth(4).copied()
+    /// The starts of some lists that will soon be taken.
+    pub fn upcoming(&self, class: u8) -> &[u32] {
+        crate::fetch::upcoming(&self.starts[class as usize])
     }
 }

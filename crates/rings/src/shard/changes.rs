@@ -32,8 +32,8 @@ impl Shard<'_> {
                     Some(home) => slots.get_or_make(&mut self.forest, row.far, home, witness),
                     None => slots.get(row.far).unwrap_or(0),
                 };
-                self.forest.graph().prefetch_vertex(ends[1]);
             }
+            ends.as_flattened().iter().for_each(|&it| self.forest.graph().prefetch_vertex(it));
             for &[key, far] in &ends[..group.len()] {
                 self.forest.graph().prefetch_link(key, far);
             }
@@ -128,6 +128,7 @@ impl Shard<'_> {
         let slots =
             accounts.map(|it| self.derived.slots.get_or_make(&mut self.forest, it, None, witness));
         let slots = SmallVec::from_iter(slots);
+        slots.iter().for_each(|&it| self.forest.graph().prefetch_vertex(it));
         slots.iter().for_each(|&it| self.prefetch_sharing(it));
         slots.iter().for_each(|&it| self.forest.prefetch_tree_of(it));
         slots

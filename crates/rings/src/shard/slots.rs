@@ -1,5 +1,6 @@
 //! Which slot each account has on this worker, and which slots are free. One scan of the graph rebuilds all of it.
 
+use crate::fetch::upcoming;
 use crate::forest::{Forest, Witness};
 use crate::graph::Vertex;
 use crate::ids::{Home, Slot};
@@ -59,11 +60,9 @@ impl Slots {
         home: Option<Home>,
         witness: &mut impl Witness,
     ) -> Slot {
-        let slot = self.get(account).unwrap_or_else(|| {
+        self.get(account).unwrap_or_else(|| {
             let vertex = home.map_or(Vertex::at_home(account), |it| Vertex::ghost(account, it));
-            if let Some(&ahead) = self.free.iter().rev().nth(8) {
-                forest.graph().prefetch_vertex(ahead);
-            }
+            upcoming(&self.free).iter().for_each(|&it| forest.graph().prefetch_vertex(it));
             let slot = match self.free.pop() {
                 Some(slot) => slot,
                 None => forest.push(unused()),
@@ -72,9 +71,7 @@ impl Slots {
             self.index.set(account, slot);
             self.made += u64::from(home.is_none());
             slot
-        });
-        forest.graph().prefetch_vertex(slot);
-        slot
+        })
     }
 
     #[inline]
