@@ -251,10 +251,15 @@ impl<W: Witness> Mender<'_, '_, W> {
     /// Spreads a queued vertex's tree to its neighbours, and counts its seams.
     #[inline]
     fn spread(&mut self, at: usize, over: Over) -> Option<usize> {
-        let (slot, graph) = (*self.queue.get(at)?, &mut self.level.graph);
+        let (slot, level) = (*self.queue.get(at)?, &*self.level);
         if let Some(group) = self.fetched.next(self.queue, at).filter(|it| it.len() > 1) {
-            graph.prefetch_around(group.iter().copied());
+            level.graph.prefetch_around(group.iter().copied());
+            if over != Over::Merged {
+                let neighbours = group.iter().flat_map(|&it| level.graph.list(it).iter().take(16));
+                level.prefetch_weights(neighbours.copied());
+            }
         }
+        let graph = &mut self.level.graph;
         graph.at_mut(slot).set(Vertex::QUEUED, false);
         let (tree, room) = (graph.at(slot).tree, graph.list(slot).len());
         for index in 0..room {

@@ -1,5 +1,6 @@
 //! Which workers hold each giant's alias by way of this middle, and so must hear of its ring. It is not saved.
 
+use crate::fetch::BURST;
 use crate::ids::Home;
 use crate::look_up::Ring;
 use crate::map::Map;
@@ -19,12 +20,31 @@ pub struct Holders {
     /// The aliases that may have gained or lost a holder, and what the top has said of giants, in this epoch.
     changed: Vec<u32>,
     news: Map<u32, Giant>,
+    /// The latest calls of [`Self::count`]. They are seen to together, so that their cache misses overlap.
+    uncounted: Vec<(u32, Home, i32)>,
 }
 
 impl Holders {
     /// Counts one of a worker's labels in or out.
     #[inline]
     pub fn count(&mut self, alias: u32, worker: Home, delta: i32) {
+        self.uncounted.push((alias, worker, delta));
+        if self.uncounted.len() == BURST {
+            self.catch_up();
+        }
+    }
+
+    #[inline(never)]
+    fn catch_up(&mut self) {
+        let mut uncounted = std::mem::take(&mut self.uncounted);
+        let aliases = uncounted.chunk_by(|a, b| a.0 == b.0).map(|it| it[0].0);
+        tidewater_dataflow::prefetch(aliases.filter_map(|it| Some(&self.holders.get(&it)?[..])));
+        uncounted.drain(..).for_each(|it| self.count_now(it));
+        self.uncounted = uncounted;
+    }
+
+    #[inline]
+    fn count_now(&mut self, (alias, worker, delta): (u32, Home, i32)) {
         let holders = self.holders.entry(alias).or_default();
         let at = holders.binary_search_by_key(&worker, |it| it.worker).unwrap_or_else(|at| {
             holders.insert(at, Holder { worker, has_heard: false, labels: 0 });
@@ -32,7 +52,7 @@ impl Holders {
         });
         let old = holders[at].labels;
         holders[at].labels = old.strict_add_signed(delta);
-        if old == 0 || holders[at].labels == 0 {
+        if (old == 0 || holders[at].labels == 0) && self.changed.last() != Some(&alias) {
             self.changed.push(alias);
         }
     }
@@ -48,6 +68,7 @@ impl Holders {
         ring_of: impl Fn(u32) -> Option<Ring>,
         mut out: impl FnMut(Home, FromTop),
     ) {
+        self.catch_up();
         self.changed.sort_unstable();
         self.changed.dedup();
         for alias in self.changed.drain(..) {

@@ -262,7 +262,7 @@ impl Verdicts {
     ) -> Option<usize> {
         if let Some(group) = self.fetched.next(&self.slots[LOWER], at) {
             for &(slot, old) in group {
-                forest.graph().prefetch_vertex(slot);
+                forest.prefetch_to_weigh(slot);
                 forest.prefetch_tree(Tier::Lower, old);
                 self.seen.prefetch(slot);
             }
