@@ -2,6 +2,7 @@
 
 use tidewater_dataflow::Cells;
 
+use crate::fetch::upcoming;
 use crate::forest::Forest;
 use crate::ids::{Home, Label, Slot};
 use crate::table::Table;
@@ -47,8 +48,8 @@ impl GhostSlots {
             names.push_zeros(slots.end - names.len() as u32);
             self.free.extend(slots.rev());
         }
-        if let Some(&soon) = self.free.iter().rev().nth(8) {
-            forest.graph().prefetch_to_write(soon);
+        for &soon in upcoming(&self.free) {
+            forest.graph().prefetch_vertex(soon);
             names.prefetch_to_write(soon);
         }
         let slot = self.free.pop().expect("a page has been added");
