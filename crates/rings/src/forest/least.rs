@@ -77,6 +77,11 @@ impl Smallest {
         }
     }
 
+    pub fn swap(&mut self, a: u32, b: u32) {
+        let heaps = [a, b].map(|it| self.0.remove(&it));
+        self.0.extend([b, a].into_iter().zip(heaps).filter_map(|(tree, heap)| Some((tree, heap?))));
+    }
+
     pub fn forget(&mut self, tree: u32) {
         self.0.remove(&tree);
     }

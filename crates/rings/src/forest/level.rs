@@ -67,6 +67,8 @@ pub struct Work {
     pub seamed: Vec<u32>,
     /// The vertices, shared now or before, that may have changed tree or sharing.
     pub moved: Vec<u32>,
+    /// In a lower tier of weighed vertices: those that this repair has placed, each with the other tree that it was in.
+    pub arrivals: Vec<(u32, u32)>,
     free_trees: Vec<u32>,
     smallest: Smallest,
     /// The small trees that have lost their smallest id, and wait to be searched together.
@@ -356,6 +358,14 @@ impl Level<'_> {
         it.flags |= Tree::HAS_SMALLEST;
         self.work.smallest.keep(tree, ids);
         size
+    }
+
+    /// Notes that two settled trees have changed numbers, of which only `b` can have been empty.
+    pub fn renumber(&mut self, a: u32, b: u32) {
+        self.work.smallest.swap(a, b);
+        if self.tree(a).size == 0 {
+            *self.work.free_trees.iter_mut().rfind(|it| **it == b).expect("it has been freed") = a;
+        }
     }
 
     /// Counts the touched tree with this index in the digest again.

@@ -11,12 +11,13 @@
 //! |---|---|
 //! | What is saved of a tree, and the bounds | `tree` |
 //! | One tier's vertices and trees, and their totals | `level`, `least` |
-//! | How a tier is mended | `repair` |
+//! | How a tier is mended | `repair`, `heirs` |
 //! | The two tiers together | `tiers`, `seams` |
 
 #[cfg(test)]
 pub mod audit;
 mod budget;
+mod heirs;
 mod least;
 mod level;
 mod repair;

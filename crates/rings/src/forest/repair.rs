@@ -8,7 +8,7 @@
 use super::budget::Cursor;
 use super::level::Level;
 use super::tree::Tree;
-use super::witness::Witness;
+use super::witness::{Tier, Witness};
 use crate::fetch::{BURST, Fetched, push_if};
 use crate::graph::Vertex;
 
@@ -239,6 +239,10 @@ impl<W: Witness> Mender<'_, '_, W> {
         let it = level.graph.at_mut(slot);
         (it.tree, it.parent, it.rank) = (tree, parent, rank);
         level.work.placed += 1;
+        if level.tier == Tier::Lower && !level.weights.is_empty() {
+            let before = if old.tree == 0 { old.rank } else { old.tree };
+            push_if(&mut level.work.arrivals, (before != 0) & (before != tree), (slot, before));
+        }
         push_if(&mut level.work.moved, old.is_shared(), slot);
         // A leaf's only neighbour is its parent.
         if old.degree() > u32::from(parent != 0) {

@@ -7,6 +7,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_dataflow::Scope;
 
 use super::budget::Cursor;
+use super::heirs::keep_numbers;
 use super::level::{Level, SavedLevel, Weight};
 use super::repair::Repair;
 use super::seams::Lift;
@@ -290,6 +291,7 @@ impl<'a> Forest<'a> {
                 Step::Lift => lift.run(lower, upper, budget, witness).map(|()| Step::Upper)?,
                 Step::Upper => {
                     repair.run(upper, budget, witness)?;
+                    *budget = budget.saturating_sub(keep_numbers(lower, upper, witness));
                     Step::Release(Tier::Upper)
                 }
                 Step::Release(Tier::Upper) => {

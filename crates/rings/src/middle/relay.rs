@@ -246,7 +246,7 @@ impl Relay {
         }
     }
 
-    /// Without a verdict, the label is in no tree, or will be sent one later.
+    /// Without a verdict, the label is in no tree, or keeps its alias until it is sent one.
     #[inline]
     fn send(
         &mut self,
@@ -256,7 +256,11 @@ impl Relay {
         verdict: Option<Verdict>,
         out: &mut impl FnMut(Home, FromTop),
     ) {
-        let alias = if let Some(Verdict::Giant(alias)) = verdict { alias } else { 0 };
+        let alias = match verdict {
+            Some(Verdict::Giant(alias)) => alias,
+            None if tree != 0 => self.slots[slot as usize].alias,
+            _ => 0,
+        };
         let old = std::mem::replace(&mut self.slots[slot as usize], Told { tree, alias }).alias;
         if old == alias && (alias != 0 || verdict.is_none()) {
             return;
