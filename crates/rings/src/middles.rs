@@ -24,7 +24,7 @@ pub struct Middles {
     pub count: u32,
     /// How many report to them: all the workers, or the middles of the level below.
     pub workers: u32,
-    /// The worker of the first. The others follow it.
+    /// The worker of the first. The others follow it. Higher levels have lower workers, which get the quieter machines.
     first: u32,
     /// How many the next level has, or 0 if that is the top.
     next: u32,
@@ -44,7 +44,7 @@ impl Middles {
             own => {
                 let unused = workers - 1 - own;
                 let next = count(limits.workers_a_second_middle, limits.second_middles, unused);
-                Self { count: own, workers, first: 1, next, heavy: limits.heavy }
+                Self { count: own, workers, first: 1 + next, next, heavy: limits.heavy }
             }
         }
     }
@@ -58,9 +58,7 @@ impl Middles {
     pub fn above(self) -> Self {
         match self.next {
             0 => Self::top(self.count),
-            count => {
-                Self { count, workers: self.count, first: self.first + self.count, next: 0, ..self }
-            }
+            count => Self { count, workers: self.count, first: 1, next: 0, ..self },
         }
     }
 
@@ -97,7 +95,7 @@ impl Middles {
         let middles = self.count + self.next;
         let spared = match self.workers {
             ..TOP_SPARED_FROM => 0,
-            workers if middles <= workers / SPARED_ONE_IN => self.first + middles,
+            workers if middles <= workers / SPARED_ONE_IN => self.first + self.count,
             _ => 1,
         };
         spared as Home..self.workers as Home

@@ -35,17 +35,22 @@ pub fn keep_numbers(lower: &mut Level, upper: &mut Level, witness: &mut impl Wit
 /// and at least how many did.
 fn origins(level: &Level) -> Vec<(u32, (u32, u64))> {
     let mut origins = Map::<u32, (u32, u64)>::default();
-    for &(slot, old) in &level.work.arrivals {
-        let tree = level.graph.at(slot).tree;
-        if tree != old && level.tree(tree).accounts >= LARGE * u64::from(level.bounds.small) {
-            let (origin, votes) = origins.entry(tree).or_insert((old, 0));
-            let accounts = level.totals_of(slot).accounts;
-            if *origin == old {
-                *votes += accounts;
-            } else {
-                *origin = if *votes < accounts { old } else { *origin };
-                *votes = votes.abs_diff(accounts);
-            }
+    let large = LARGE * u64::from(level.bounds.small);
+    let tree_of = |slot| level.graph.at(slot).tree;
+    let arrivals = level.work.arrivals.iter().copied();
+    let mut arrivals =
+        Vec::from_iter(arrivals.filter(|it| level.tree(tree_of(it.0)).accounts >= large));
+    // A vertex may have passed through another tree.
+    arrivals.sort_by_key(|it| it.0);
+    arrivals.dedup_by_key(|it| it.0);
+    for (slot, old) in arrivals.into_iter().filter(|&(slot, old)| tree_of(slot) != old) {
+        let (origin, votes) = origins.entry(tree_of(slot)).or_insert((old, 0));
+        let accounts = level.totals_of(slot).accounts;
+        if *origin == old {
+            *votes += accounts;
+        } else {
+            *origin = if *votes < accounts { old } else { *origin };
+            *votes = votes.abs_diff(accounts);
         }
     }
     let mut origins = Vec::from_iter(origins);

@@ -67,7 +67,7 @@ pub struct Work {
     pub seamed: Vec<u32>,
     /// The vertices, shared now or before, that may have changed tree or sharing.
     pub moved: Vec<u32>,
-    /// In a lower tier of weighed vertices: those that this repair has placed, each with the other tree that it was in.
+    /// If it [has heirs](Level::has_heirs): the vertices that this repair has placed, each with the other tree that it was in.
     pub arrivals: Vec<(u32, u32)>,
     free_trees: Vec<u32>,
     smallest: Smallest,
@@ -120,6 +120,12 @@ impl SavedLevel {
 impl Level<'_> {
     pub fn generation(&self) -> u64 {
         self.work.generation.expect("locking has set it")
+    }
+
+    /// Whether it is the lower tier of a forest above the shards, whose large trees [keep their numbers](super::heirs).
+    #[inline]
+    pub fn has_heirs(&self) -> bool {
+        self.tier == Tier::Lower && !self.weights.is_empty()
     }
 
     pub fn whole_digest(&self) -> u64 {

@@ -8,7 +8,7 @@
 use super::budget::Cursor;
 use super::level::Level;
 use super::tree::Tree;
-use super::witness::{Tier, Witness};
+use super::witness::Witness;
 use crate::fetch::{BURST, Fetched, push_if};
 use crate::graph::Vertex;
 
@@ -20,6 +20,16 @@ const DEEP: u32 = if cfg!(test) { 60 } else { 1 << 31 };
 fn rank_under(parent: &Vertex, child: &Vertex) -> u32 {
     let step = if child.degree() >= BUSY { BUSY } else { 1 };
     parent.rank.checked_add(step).expect("a graph has fewer than 2^31 ends")
+}
+
+/// Whether a small, old tree would take a vertex that a large one has lost. Several might, and so leave it in pieces.
+#[inline]
+fn is_scattering(level: &Level, tree: u32, lost_by: u32) -> bool {
+    let it = level.tree(tree);
+    level.has_heirs()
+        && level.tree(lost_by).is(Tree::WAS_LARGE)
+        && !it.is(Tree::MAY_MERGE)
+        && it.size <= level.bounds.small
 }
 
 /// What trees spread over.
@@ -51,7 +61,7 @@ pub struct Repair {
     /// The vertices that have been placed, and whose neighbours have not been looked at.
     queue: Vec<u32>,
     flooded: Cursor,
-    /// The lost vertices that left a heavy tree, and later those that may start a tree.
+    /// The lost vertices that left a heavy or large tree, and later those that may start a tree.
     chosen: Vec<(u32, u32)>,
     planted: usize,
 }
@@ -165,10 +175,12 @@ impl<W: Witness> Mender<'_, '_, W> {
             push_if(&mut work.seams, is_seam, (it.tree, other.tree, -1));
         }
         let (cost, totals, heavy) = (2 + list.len(), level.totals_of(slot), level.bounds.heavy());
+        let large = if level.has_heirs() { level.bounds.small } else { u32::MAX };
         let tree = level.touch(it.tree, self.witness);
+        tree.flags |= Tree::WAS_LARGE * u32::from(tree.size > large);
         tree.subtract(totals);
         (tree.size, tree.shared) = (tree.size - 1, tree.shared - u32::from(it.is_shared()));
-        push_if(left_heavy, it.is_linked() & (tree.size >= heavy), (slot, it.tree));
+        push_if(left_heavy, it.is_linked() & (tree.size >= heavy.min(large)), (slot, it.tree));
         push_if(&mut level.work.lost, it.is_linked(), (slot, it.tree));
         self.witness.slot(level.tier, slot, &it);
         let lost = level.graph.at_mut(slot);
@@ -215,7 +227,8 @@ impl<W: Witness> Mender<'_, '_, W> {
         let is_taken = match over {
             Over::Merged => return level.survivor(vertex.tree) == tree,
             Over::Back => vertex.rank == tree,
-            Over::Lost => vertex.rank == tree || vertex.degree() == 1 || has_room(level.tree(tree)),
+            Over::Lost if vertex.rank == tree || vertex.degree() == 1 => true,
+            Over::Lost => has_room(level.tree(tree)) && !is_scattering(level, tree, vertex.rank),
         };
         is_taken && vertex.degree() < level.bounds.heavy().max(2)
     }
@@ -239,15 +252,15 @@ impl<W: Witness> Mender<'_, '_, W> {
         let it = level.graph.at_mut(slot);
         (it.tree, it.parent, it.rank) = (tree, parent, rank);
         level.work.placed += 1;
-        if level.tier == Tier::Lower && !level.weights.is_empty() {
-            let before = if old.tree == 0 { old.rank } else { old.tree };
-            push_if(&mut level.work.arrivals, (before != 0) & (before != tree), (slot, before));
-        }
         push_if(&mut level.work.moved, old.is_shared(), slot);
         // A leaf's only neighbour is its parent.
         if old.degree() > u32::from(parent != 0) {
             it.set(Vertex::QUEUED, old.tree == 0);
             self.queue.push(slot);
+        }
+        if level.has_heirs() {
+            let before = if old.tree == 0 { old.rank } else { old.tree };
+            push_if(&mut level.work.arrivals, (before != 0) & (before != tree), (slot, before));
         }
         level.note_member(slot, tree);
     }

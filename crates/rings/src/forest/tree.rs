@@ -70,7 +70,9 @@ impl Tree {
     pub(super) const HAS_SMALLEST: u32 = 16;
     /// Its ranks have grown so high that this repair gives it new ones.
     pub(super) const DEEP: u32 = 32;
-    const FLAG_BITS: u32 = 6;
+    /// It was large when it lost a vertex in this repair.
+    pub(super) const WAS_LARGE: u32 = 64;
+    const FLAG_BITS: u32 = 7;
 
     #[inline]
     pub(super) fn is(&self, flag: u32) -> bool {
