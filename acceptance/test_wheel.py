@@ -34,7 +34,10 @@ def test_the_wheel_alone_runs_the_main_job(tmp_path):
     run("pip", "install", "--no-cache-dir", "--no-index", "--find-links", TOOLS / "wheels", wheel)
     example = re.search(r"```python\n(.*?)```", (ROOT / "docs/python.md").read_text(), re.DOTALL)[1]
     assert "tidewater.local()" in example and run("python", "-c", example) == "[7, 9, 12]\n"
-    assert run("tidewater", "--version").split()[-1] == wheel.name.split("-")[1]
+    version = wheel.name.split("-")[1]
+    assert run("tidewater", "--version").split()[-1] == version
+    assert f'version = "{version}"' in (ROOT / "python/pyproject.toml").read_text()
+    assert f"image: tidewater:{version}" in (ROOT / "deploy/kubernetes.yaml").read_text()
     assert "All 11 answers match" in run("tidewater", "demo")
     assert list(home.iterdir()) == []
     assert list(scripts.parent.glob("lib/*/site-packages/tidewater/py.typed"))
