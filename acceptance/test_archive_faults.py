@@ -290,3 +290,15 @@ def test_a_file_that_the_store_loses_is_noticed_while_the_keeper_cannot_use_the_
     old.await_archive(old.pass_epochs(1)[0])
     min((tmp_path / "volume").rglob("*.input")).unlink()
     eventually(lambda: old.status()["archive"]["gaps"])
+
+
+def test_a_file_that_the_store_loses_is_noticed_while_only_the_last_node_can_use_the_store(
+    restart_with_mount: Mount, sites: Callable[..., Site], tmp_path: Path
+) -> None:
+    old = sites("--archive", MOUNTED, nodes=5)
+    old.await_archive(old.pass_epochs(1)[0])
+    for node in range(4):
+        restart_with_mount(old, node, "broken")
+    assert not old.status()["archive"]["gaps"]
+    min((tmp_path / "volume").rglob("*.input")).unlink()
+    eventually(lambda: old.status()["archive"]["gaps"])

@@ -24,6 +24,7 @@ use crate::timings::AUDIT_ARCHIVE_EVERY;
 const LOOKS_A_ROUND: usize = 8;
 
 /// So many nodes check the archive for so long after any has had trouble, since that may be the keeper.
+/// They may all lack the store, so as many of the others do too, in turns of that length.
 const AUDITORS_IN_TROUBLE: u32 = 3;
 const TROUBLE_REMEMBERED: Duration = Duration::from_secs(600);
 
@@ -37,15 +38,24 @@ struct Claim {
 }
 
 impl Claim {
-    /// There is none unless `node` is among the first so many `auditors` in the keeper's line.
-    fn of(ledger: &Ledger, node: NodeId, auditors: u32) -> Option<Claim> {
-        place_in_line(ledger, node).filter(|&place| place < auditors)?;
+    /// There is none unless `node` is the keeper, or is to stand in for it.
+    fn of(ledger: &Ledger, node: NodeId, is_in_trouble: bool) -> Option<Claim> {
         let (state, backups) = (ledger.state(), ledger.state().backups());
+        let place = place_in_line(ledger, node)?;
+        let turn = state.clock() / TROUBLE_REMEMBERED.as_secs();
+        let nodes = ledger.reachable().len() as u32;
+        (place == 0 || (is_in_trouble && stands_in(place, nodes, turn))).then_some(())?;
         let archive = backups.archive().filter(|it| it.has_backup())?;
         let awaits_backup = state.periodic_backup_age().is_none()
             || backups.running().values().any(|it| it.is_periodic);
         Some(Claim { url: archive.url.clone(), next: SegmentName::next_of(state)?, awaits_backup })
     }
+}
+
+/// Whether the node at this `place` in a line of so many `nodes` checks a troubled archive in this `turn`.
+fn stands_in(place: u32, nodes: u32, turn: u64) -> bool {
+    let [place, nodes, few] = [place, nodes, AUDITORS_IN_TROUBLE].map(u64::from);
+    place < few || (place + turn * few) % (nodes - few) < few
 }
 
 /// A search that has borne out every claim so far.
@@ -65,8 +75,8 @@ pub(super) async fn audit_archive(copier: Arc<Copier>) {
         if copier.read(|it| it.state().backups().trouble().is_some()).await {
             troubled_until = Instant::now() + TROUBLE_REMEMBERED;
         }
-        let auditors = if Instant::now() < troubled_until { AUDITORS_IN_TROUBLE } else { 1 };
-        let Some(claim) = copier.read(move |it| Claim::of(it, node, auditors)).await else {
+        let is_in_trouble = Instant::now() < troubled_until;
+        let Some(claim) = copier.read(move |it| Claim::of(it, node, is_in_trouble)).await else {
             audit = None;
             copier.until_copying().await;
             continue;
@@ -108,4 +118,21 @@ async fn search(copier: &Copier, store: &Store) -> Result<Found> {
     ensure_one_history(copier, store).await?;
     let cluster = OldCluster::at(store.clone()).await?.ok_or_else(|| store.vanished(LATEST))?;
     Found::begin(store, cluster.last_backup(), Replay::only_check).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn few_nodes_check_a_troubled_archive_at_once_and_each_has_its_turn() {
+        for nodes in 1..=128 {
+            let turns = 1000..1000 + u64::from(nodes / 3 + 1);
+            for turn in turns.clone() {
+                let auditors = (0..nodes).filter(|&it| stands_in(it, nodes, turn)).count();
+                assert_eq!(auditors as u32, nodes.min(2 * AUDITORS_IN_TROUBLE));
+            }
+            assert!((0..nodes).all(|it| turns.clone().any(|turn| stands_in(it, nodes, turn))));
+        }
+    }
 }
