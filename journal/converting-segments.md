@@ -49,3 +49,28 @@ epochs, which passed.
 
 In proportion, 16 such machines would take 8 and 29 s at scale 1. We have not run that, and slower machines would miss
 the promise of 30 s if a fault repeated the conversion.
+
+### Before release 0.6
+
+These are single runs without assertions, on a machine that had two to four times more work than cores. So the CPU is
+the better guide. Scale 0.02 is about what one member holds in a replica of 48, which release 0.5 gives to 128 machines.
+The times are from the start of the nodes until the trial has passed.
+
+| State | Threads | Checkpoint, MB | Time, s | CPU, s | Peak, GiB | The release's own restart: CPU, s | Its peak |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| `identity` at scale 0.02 | 4 | 348 | 3.6 | 6.5 | 1.5 | 3.4 | 0.9 |
+| `payments` at scale 0.02 | 4 | 496 | 29 | 21 | 2.2 | 7.1 | 1.1 |
+| Every input, on two nodes of three | 2 + 2 | 3,041 | 29 | 36 | 1.9 each | 36, on three nodes | 2.0 each |
+
+With four cores to itself, such a member should take about 5 s for `payments`, or 11 s on cores half as fast, besides
+the network's time. A replica of 16 would take three times as long, and so could miss 30 s. We have not run either.
+
+The last state had 9.4M links between text ids, 1.3M sightings, unlinks, flags, ignored accounts and hub limits. It went
+through `node --upgrade` with one node late, a restore of its backup, and `upgrade --rolling` under load. The first two
+then ran seven or more epochs as the release did. Digests, six exports, 22,000 look-ups and the alerts of all 40 epochs
+were the same, but for the new field `muted`. After the rolling upgrade we compared digests, and the alerts and
+announcements of 13 earlier epochs. Feeds had other rows, as they may, and the two that we applied led to the right
+output.
+
+After the plain upgrade, input was refused for another 13 s, until the first new checkpoint. In the rolling one, two
+restarts in a row held one epoch up for 41 s, while the release still served.
