@@ -18,7 +18,7 @@ pub fn build_release() -> Outcome {
     run(&mut cargo(&["build", "--quiet", "--release", "--bin=tidewater", "--bin=hops"]))
 }
 
-/// The last release's program, from the repository's history.
+/// The last release's program, from its pinned source.
 pub fn build_last_release() -> Outcome {
     run(&mut command("bash", &["acceptance/build_last_release"]))
 }
