@@ -1,4 +1,4 @@
-"""Today's `hops` and `cycles` take over the data folders of the released ones. In release 0.2 they had no collections."""
+"""Today's `hops` and `cycles` take over the data folders of the released ones. In 0.2 they had no collections."""
 
 import re
 import subprocess
