@@ -56,8 +56,9 @@ stage of its own again, with its limits unchanged.
 ## Upgrades from the last release
 
 The command now builds release 0.5 in its first stage, and upgrades running clusters of it in the last. That build has a
-folder of its own, the lowest level of optimisation above none, and no assertions. It took 25 minutes of CPU on a busy
-machine, which is under a minute of 32 cores. The upgrades took 95 s and mostly wait, so they run beside the checker.
+folder of its own, the lowest level of optimisation above none, and no assertions. It took 25 to 29 minutes of CPU on a
+busy machine, which is under a minute of 32 cores. The upgrades took 95 s and mostly wait, so they run beside the
+checker.
 
 We did not try to share the dependencies' build products. Cargo would make the two builds take turns, and the tests turn
 on other features of many dependencies. Nor did we try the release unoptimised, since the rolling upgrade may delay no
