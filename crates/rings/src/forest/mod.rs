@@ -11,7 +11,7 @@
 //! |---|---|
 //! | What is saved of a tree, and the bounds | `tree` |
 //! | One tier's vertices and trees, and their totals | `level`, `least` |
-//! | How a tier is mended | `repair`, `heirs` |
+//! | How a tier is mended | `repair`, `roots`, `heirs` |
 //! | The two tiers together | `tiers`, `seams` |
 
 #[cfg(test)]
@@ -21,6 +21,7 @@ mod heirs;
 mod least;
 mod level;
 mod repair;
+mod roots;
 mod seams;
 #[cfg(test)]
 mod tests;

@@ -1,12 +1,14 @@
 //! Makes one tier's trees span its graph again. Each step works through a queue, so that it can prefetch and stop.
 //!
-//! 1. An orphan takes another parent of lower rank in its tree, or is *lost* and orphans its children.
+//! 1. A large tree may [take another root](super::roots). An orphan takes another parent of lower rank in its tree, or
+//!    is *lost* and orphans its children.
 //! 2. Lost vertices join a neighbour's tree, or else start new ones, from the busiest first.
 //! 3. Linked trees are merged if the bounds allow it: first their totals, and then the smaller one's vertices.
 //! 4. Empty trees are freed, and the others make sure of their smallest ids.
 
 use super::budget::Cursor;
 use super::level::Level;
+use super::roots::Roots;
 use super::tree::Tree;
 use super::witness::Witness;
 use crate::fetch::{BURST, Fetched, push_if};
@@ -44,6 +46,8 @@ enum Over {
 #[derive(Clone, Copy, Default)]
 enum Step {
     #[default]
+    NoteOrphans,
+    ChooseRoots,
     CutOff,
     Join(Over),
     Flood(Over),
@@ -58,6 +62,7 @@ enum Step {
 pub struct Repair {
     step: Step,
     cursor: Cursor,
+    roots: Roots,
     /// The vertices that have been placed, and whose neighbours have not been looked at.
     queue: Vec<u32>,
     flooded: Cursor,
@@ -74,10 +79,18 @@ impl Repair {
         budget: &mut usize,
         witness: &mut impl Witness,
     ) -> Option<()> {
-        let Self { step, cursor, queue, flooded, chosen, planted } = self;
+        let Self { step, cursor, roots, queue, flooded, chosen, planted } = self;
         let mut mender = Mender { level, queue, witness, fetched: Fetched::default() };
         loop {
             *step = match *step {
+                Step::NoteOrphans => {
+                    cursor.run(budget, |at| roots.note(mender.level, at))?;
+                    Step::ChooseRoots
+                }
+                Step::ChooseRoots => {
+                    cursor.run(budget, |_| roots.choose(mender.level, mender.witness))?;
+                    Step::CutOff
+                }
                 Step::CutOff => {
                     cursor.run(budget, |at| mender.cut_off(at, chosen))?;
                     mender.level.work.orphans.clear();
@@ -127,7 +140,7 @@ impl Repair {
                     mender.level.search_small_trees();
                     queue.shrink_to(1 << 16);
                     chosen.shrink_to(1 << 16);
-                    *step = Step::CutOff;
+                    *step = Step::NoteOrphans;
                     return Some(());
                 }
             };

@@ -7,11 +7,12 @@ use rayon::prelude::*;
 
 use super::audit::audit;
 use super::tiers::{Forest, SavedForest};
-use super::tree::{Totals, Tree};
+use super::tree::{Bounds, Totals, Tree};
 use super::trial::{self, Links, any_budget, term, tiny_bounds, total};
 use super::witness::{Tier, Witness};
 use crate::change::mix;
 use crate::graph::Vertex;
+use crate::look_up::Ring;
 
 #[derive(Clone, Default)]
 struct Model {
@@ -167,5 +168,30 @@ fn trees_and_seams_equal_a_union_find_with_any_budget() {
                 }
             }
         });
+    });
+}
+
+#[test]
+fn a_large_tree_that_loses_its_root_keeps_its_number_and_is_not_placed_again() {
+    let bounds = Bounds { small: 32, full: 1 << 20, giant: u64::MAX };
+    trial::run(1, (), move |scope| {
+        let saved = SavedForest::new(scope, "forest", bounds);
+        move |_: &mut (), epoch, _: &mut Rng, _| {
+            if epoch > 0 {
+                return;
+            }
+            let (forest, budget) = (&mut saved.lock(), &mut { usize::MAX });
+            (0..50).for_each(|id| _ = forest.push(Vertex::at_home(id)));
+            (1..50).for_each(|it| _ = forest.add(it, it + 1, 1, &mut ()));
+            assert!(forest.repair(budget, &mut ()));
+            let (tree, placed) = (forest.graph().at(50).tree, forest.placed());
+            assert_eq!(forest.tree(Tier::Lower, tree).root, 1);
+
+            forest.add(2, 3, -1, &mut ());
+            assert!(forest.repair(budget, &mut ()));
+            audit(forest);
+            assert_eq!((forest.graph().at(50).tree, forest.placed() - placed), (tree, 2));
+            assert_eq!(forest.tree(Tier::Lower, tree).ring(), Ring { id: 2, size: 48 });
+        }
     });
 }
