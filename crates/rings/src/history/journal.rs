@@ -32,8 +32,8 @@ pub struct Journal {
     /// The size of a giant.
     pub(super) giant: u32,
     pub(super) has_a_past: bool,
-    /// How many changes to links the last epoch had here.
-    pub(super) last_changes: u64,
+    /// How many links were live here when the epoch began.
+    pub(super) live_links: u64,
     /// The slots that the epoch has added to the shard. They held nothing, so a load need not note them.
     pub(super) added: Range<Slot>,
     /// What each other slot and node held when the epoch began, if it has been written since.
@@ -86,7 +86,7 @@ impl Journal {
             giant,
             added: first_added..first_added,
             has_a_past: epoch > Epoch(0),
-            last_changes: self.links.len() as u64,
+            live_links: shard.live_links(),
             slots: emptied(self.slots),
             nodes: emptied(self.nodes),
             noted: self.noted,
@@ -121,6 +121,11 @@ impl Journal {
     #[inline]
     pub(super) fn has_node(&self, node: Node) -> bool {
         self.noted[node.kind() as usize].contains(node.index() as usize)
+    }
+
+    #[inline]
+    pub(super) fn prefetch_node(&self, node: Node) {
+        prefetch_bit(&self.noted[(node.0 % Node::KINDS) as usize], node.index());
     }
 
     pub(super) fn is_sifted(&self) -> bool {
@@ -238,7 +243,7 @@ impl BorshSerialize for Journal {
         let node = |it: &(Node, Next)| [it.0.0.into(), it.1.encode()[0], it.1.encode()[1]];
         let link = |it: &LinkChange| [it.ends[0].into(), it.ends[1].into(), fold_sign(it.code)];
         let packed = Packed {
-            head: (self.epoch, self.workers, self.giant, self.has_a_past, self.last_changes),
+            head: (self.epoch, self.workers, self.giant, self.has_a_past, self.live_links),
             added: self.added.clone(),
             slots: Table::new(self.slots.iter().map(slot)),
             nodes: Table::new(self.nodes.iter().map(node)),
@@ -255,7 +260,7 @@ impl BorshDeserialize for Journal {
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
         let Packed { head, added, slots, nodes, links, departures, arrivals, giants } =
             Packed::deserialize_reader(reader)?;
-        let (epoch, workers, giant, has_a_past, last_changes) = head;
+        let (epoch, workers, giant, has_a_past, live_links) = head;
         let link =
             |[a, b, it]: [u64; 3]| LinkChange { ends: [a as _, b as _], code: unfold_sign(it) };
         let mut journal = Self {
@@ -263,7 +268,7 @@ impl BorshDeserialize for Journal {
             workers,
             giant,
             has_a_past,
-            last_changes,
+            live_links,
             added,
             links: links.rows().map(link).collect(),
             departures: departures.rows().map(|[it, home]| (it, home as Home)).collect(),

@@ -1,5 +1,6 @@
 //! The slots, nodes or accounts that a read is about, in forms that a scan of a journal can test quickly.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,7 +18,7 @@ const DIGIT: usize = 12;
 /// Each key with its place, in ascending order of the keys.
 pub fn in_order(keys: impl Iterator<Item = u32>) -> Vec<(u32, u32)> {
     let mut pairs = Vec::from_iter(keys.zip(0..));
-    if pairs.len() < 1 << DIGIT >> 2 {
+    if pairs.len() < 1 << DIGIT >> 2 || pairs.is_sorted() {
         pairs.sort_unstable();
         return pairs;
     }
@@ -72,7 +73,7 @@ impl Sieve {
 /// Slots or nodes in ascending order. A read gives its results in the same *places*.
 pub enum Keys {
     All(Range<u32>),
-    Some(Vec<u32>, Sieve),
+    Some(Vec<u32>, OnceCell<Sieve>),
 }
 
 impl Keys {
@@ -80,8 +81,7 @@ impl Keys {
         let mut keys = Vec::from_iter(keys);
         keys.sort_unstable();
         keys.dedup();
-        let sieve = Sieve::new(keys.iter().map(|&it| it.into()));
-        Self::Some(keys, sieve)
+        Self::Some(keys, OnceCell::new())
     }
 
     pub fn len(&self) -> usize {
@@ -107,8 +107,10 @@ impl Keys {
     pub fn find(&self, key: u32) -> Option<usize> {
         match self {
             Self::All(range) => range.contains(&key).then(|| (key - range.start) as usize),
-            Self::Some(keys, sieve) if sieve.may_have(key.into()) => keys.binary_search(&key).ok(),
-            Self::Some(..) => None,
+            Self::Some(keys, sieve) => {
+                let sieve = sieve.get_or_init(|| Sieve::new(keys.iter().map(|&it| it.into())));
+                sieve.may_have(key.into()).then(|| keys.binary_search(&key).ok())?
+            }
         }
     }
 
@@ -120,32 +122,63 @@ impl Keys {
 
     /// Tells of each row that begins with one of them, after its place. The table is in order.
     pub fn join<const N: usize>(&self, table: &Table<N>, mut each: impl FnMut(usize, [u64; N])) {
+        let key_of = |row| table.get(row, 0) as u32;
+        self.join_by(table.len(), key_of, |place, row| each(place, table.row(row)));
+    }
+
+    /// The same, for so many rows whose keys do not descend.
+    #[inline]
+    pub fn join_by(
+        &self,
+        rows: usize,
+        key_of: impl Fn(usize) -> u32,
+        mut each: impl FnMut(usize, usize),
+    ) {
         let Some(last) = self.len().checked_sub(1) else { return };
-        let start = table.search(0..table.len(), self.at(0).into());
-        let mut rows = start..table.search(start..table.len(), u64::from(self.at(last)) + 1);
-        if rows.len() < 16 * self.len() {
-            let mut place = 0;
-            for row in rows {
-                let key = table.get(row, 0) as u32;
-                place = match self {
-                    Self::All(range) => (key - range.start) as usize,
-                    Self::Some(keys, _) => {
-                        place + keys[place..].iter().take_while(|&&it| it < key).count()
-                    }
-                };
-                if self.at(place) == key {
-                    each(place, table.row(row));
+        let mut row = search(0..rows, |it| key_of(it) < self.at(0));
+        let end = search(row..rows, |it| key_of(it) <= self.at(last));
+        match self {
+            Self::All(all) => (row..end).for_each(|it| each((key_of(it) - all.start) as usize, it)),
+            Self::Some(keys, _) if end - row < 16 * keys.len() => {
+                let mut place = 0;
+                for (row, key) in (row..end).map(|it| (it, key_of(it))) {
+                    place += count_below(&keys[place..], key);
+                    (keys[place] == key).then(|| each(place, row));
                 }
             }
-        } else {
-            for (place, key) in self.iter().map(u64::from).enumerate() {
-                rows.start = table.search(rows.clone(), key);
-                if !rows.is_empty() && table.get(rows.start, 0) == key {
-                    each(place, table.row(rows.start));
+            Self::Some(keys, _) => {
+                for (place, &key) in keys.iter().enumerate() {
+                    row = search(row..end, |it| key_of(it) < key);
+                    (row..end).take_while(|&it| key_of(it) == key).for_each(|it| each(place, it));
                 }
             }
         }
     }
+}
+
+/// How many of some ascending `keys` are below `key`, which is usually few.
+#[inline]
+fn count_below(keys: &[u32], key: u32) -> usize {
+    let mut count = 0;
+    // A whole chunk is counted with no branch.
+    for chunk in keys.as_chunks::<8>().0 {
+        let below = chunk.iter().filter(|&&it| it < key).count();
+        count += below;
+        if below < 8 {
+            return count;
+        }
+    }
+    count + keys[count..].iter().take_while(|&&it| it < key).count()
+}
+
+/// The first of some `rows` that is not among the first ones, each of which `is_before`.
+#[inline]
+fn search(mut rows: Range<usize>, is_before: impl Fn(usize) -> bool) -> usize {
+    while !rows.is_empty() {
+        let middle = rows.start.midpoint(rows.end);
+        rows = if is_before(middle) { middle + 1..rows.end } else { rows.start..middle };
+    }
+    rows.start
 }
 
 /// For each of some accounts, the first value that is offered.

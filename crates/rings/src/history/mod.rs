@@ -8,7 +8,7 @@
 //! | What is remembered of slots, trees and verdicts | `facts` |
 //! | How an epoch is recorded, and then sealed and kept | `journal`, `sealing`, `sealed`, `archive`, `table` |
 //! | Which accounts an epoch has given another ring | `comparison`, `trees`, `feed` |
-//! | One worker as of an epoch | `past`, `past_links`, `keys` |
+//! | One worker as of an epoch | `past`, `past_links`, `past_rings`, `keys` |
 //! | What workers are asked, and how their answers are put together | `answers`, and the other files |
 
 pub mod answers;
@@ -24,6 +24,7 @@ mod keys;
 pub mod members;
 mod past;
 pub mod past_links;
+mod past_rings;
 pub mod paths;
 pub mod questions;
 mod sealed;

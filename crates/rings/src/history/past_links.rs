@@ -12,6 +12,7 @@ use super::facts::Member;
 use super::journal::Journal;
 use super::keys::Keys;
 use super::past::{Past, SCATTERED, STEP};
+use super::sealed::{INDEXED_EPOCHS, Logs};
 use super::table::unfold_sign;
 use crate::ids::Slot;
 use crate::map::Map;
@@ -53,6 +54,13 @@ impl EndFilter {
 }
 
 impl Past<'_> {
+    /// How many links were live here.
+    pub fn live_links(&mut self) -> Option<u64> {
+        let (shard, open) = self.present()?;
+        let lately = open.map_or(shard.live_links(), |it| it.live_links);
+        Some(self.later.iter().find_map(|it| Some(it.logs.as_ref()?.live_links)).unwrap_or(lately))
+    }
+
     /// Each end that some slots had with a sum other than zero, in no order.
     pub fn slot_ends(&mut self, slots: &Keys) -> Option<Vec<SlotEnd>> {
         // The present is copied in steps. Each has the place where it stopped, and its moment.
@@ -167,16 +175,14 @@ impl Past<'_> {
         }
         self.spend(self.later.iter().filter_map(|it| Some(it.logs.as_ref()?.links.len())).sum());
         for later in self.later.iter().filter(|it| it.epoch <= end.0) {
-            let Some(links) = later.logs.as_ref().map(|it| &it.links) else { continue };
+            let Some(logs @ Logs { links, .. }) = later.logs.as_deref() else { continue };
             let rows = if later.epoch == end.0 { read..end.1 } else { 0..links.len() };
-            for column in [0, 1] {
-                for (row, near) in links.column(column).enumerate() {
-                    if let Some(place) = find(near as Slot).filter(|_| rows.contains(&row)) {
-                        let (far, delta) = (links.get(row, 1 - column), links.get(row, 2));
-                        each((later.epoch, row), (place, far as Slot, unfold_sign(delta)));
-                    }
+            logs.ends_of(slots, later.epoch.0 + INDEXED_EPOCHS > end.0.0, |place, row, column| {
+                if rows.contains(&row) {
+                    let (far, delta) = (links.get(row, 1 - column), links.get(row, 2));
+                    each((later.epoch, row), (place as u32, far as Slot, unfold_sign(delta)));
                 }
-            }
+            });
         }
         Some(())
     }

@@ -2,15 +2,23 @@
 //!
 //! It has two halves, because a feed may need the first for longer than look-ups need either.
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use fixedbitset::FixedBitSet;
+use parking_lot::Mutex;
 
 use super::comparison::{Changes, Comparison};
 use super::facts::{Member, Next};
 use super::journal::Journal;
-use super::keys::Keys;
+use super::keys::{Keys, in_order};
 use super::table::{Table, fold_sign};
 use crate::ids::Slot;
+
+/// A read indexes the links of so many of the latest epochs, unless one has over so many. Those indexes are not counted
+/// as history, so they must stay small.
+pub const INDEXED_EPOCHS: u64 = if cfg!(debug_assertions) { 3 } else { 32 };
+const INDEXED_LINKS: usize = 1 << 17;
 
 /// What slots and nodes held before the epoch, in ascending order.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -32,6 +40,11 @@ pub struct Logs {
     pub links: Table<3>,
     /// `[account, home]`, oldest first.
     pub departures: Table<2>,
+    /// How many links were live when the epoch began.
+    pub live_links: u64,
+    /// A cache of each end in `links`, as twice its row plus its column, in the order of their slots.
+    #[borsh(skip)]
+    index: Mutex<Option<Arc<Table<1>>>>,
 }
 
 /// The standings, the accounts and the nodes that some journals in a row have entries for, if there are any journals.
@@ -79,11 +92,23 @@ impl OldFacts {
         nodes.join(&self.rings, |place, [_, ring @ ..]| nexts[place] = Next::decode(ring));
     }
 
+    pub fn node_count(&self) -> usize {
+        self.nexts.len() + self.rings.len()
+    }
+
+    pub fn add_nodes_to(&self, set: &mut FixedBitSet) {
+        fn add<const N: usize>(table: &Table<N>, set: &mut FixedBitSet) {
+            make_room(table, set);
+            table.column(0).for_each(|it| set.insert(it as usize));
+        }
+        add(&self.nexts, set);
+        add(&self.rings, set);
+    }
+
     /// What is needed of it by a read that also undoes the `earlier` journals. It is added to those.
     pub fn pruned(&self, earlier: &mut Overwritten) -> Option<Self> {
         fn prune<const N: usize>(table: &Table<N>, earlier: &mut FixedBitSet) -> Table<N> {
-            earlier
-                .grow(table.len().checked_sub(1).map_or(0, |last| table.get(last, 0) as usize + 1));
+            make_room(table, earlier);
             let is_first = |&row: &usize| !earlier.put(table.get(row, 0) as usize);
             let rows = Vec::from_iter((0..table.len()).filter(is_first).map(|it| table.row(it)));
             Table::new(rows.iter().copied())
@@ -101,14 +126,51 @@ impl OldFacts {
     }
 }
 
+/// Grows a set, so that it can have the first number of each row of a table that is in order.
+fn make_room<const N: usize>(table: &Table<N>, set: &mut FixedBitSet) {
+    set.grow(table.len().checked_sub(1).map_or(0, |last| table.get(last, 0) as usize + 1));
+}
+
 impl Logs {
-    pub fn new(Journal { links, departures, .. }: &Journal) -> Option<Self> {
+    pub fn new(&Journal { ref links, ref departures, live_links, .. }: &Journal) -> Option<Self> {
         let rows =
             links.iter().map(|it| [it.ends[0].into(), it.ends[1].into(), fold_sign(it.delta())]);
         (!links.is_empty() || !departures.is_empty()).then(|| Self {
             links: Table::new(rows),
             departures: Table::new(departures.iter().map(|it| [it.0, it.1.into()])),
+            live_links,
+            index: Mutex::default(),
         })
+    }
+
+    /// Tells of each logged end of some `slots`: the slot's place, and the end's row and column.
+    pub fn ends_of(
+        &self,
+        slots: &Keys,
+        is_recent: bool,
+        mut each: impl FnMut(usize, usize, usize),
+    ) {
+        if !is_recent || self.links.len() > INDEXED_LINKS {
+            let span = slots.at(0)..=slots.at(slots.len() - 1);
+            for column in [0, 1] {
+                let ends = self.links.column(column).map(|it| it as Slot).enumerate();
+                for (row, slot) in ends.filter(|it| span.contains(&it.1)) {
+                    slots.find(slot).inspect(|&place| each(place, row, column));
+                }
+            }
+            return;
+        }
+        let count = 2 * self.links.len();
+        let slot_of = |end: usize| self.links.get(end / 2, end % 2) as Slot;
+        let new = || Table::new(in_order((0..count).map(slot_of)).iter().map(|it| [it.1.into()]));
+        let index = self.index.lock().get_or_insert_with(|| new().into()).clone();
+        let end = |at| index.get(at, 0) as usize;
+        let found = |place, at| each(place, end(at) / 2, end(at) % 2);
+        slots.join_by(count, |at| slot_of(end(at)), found);
+    }
+
+    pub fn drop_index(&self) {
+        *self.index.lock() = None;
     }
 
     pub fn byte_len(&self) -> usize {

@@ -1,7 +1,5 @@
 //! Rows of numbers that are written once. Each column takes as many bits as its largest number needs.
 
-use std::ops::Range;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// A wider number could lie in nine bytes, so its column takes whole words.
@@ -62,16 +60,6 @@ impl<const N: usize> Table<N> {
 
     pub fn rows(&self) -> impl Iterator<Item = [u64; N]> {
         (0..self.len()).map(|row| self.row(row))
-    }
-
-    /// The first of some `rows` that does not begin below `key`, if the table is in order.
-    pub fn search(&self, mut rows: Range<usize>, key: u64) -> usize {
-        while !rows.is_empty() {
-            let middle = rows.start.midpoint(rows.end);
-            rows =
-                if self.get(middle, 0) < key { middle + 1..rows.end } else { rows.start..middle };
-        }
-        rows.start
     }
 }
 
@@ -140,7 +128,6 @@ mod tests {
             let table = Table::<2>::try_from_slice(&bytes).unwrap();
             assert_eq!(Vec::from_iter(table.rows()), rows);
             let key = random.u64(..=most);
-            assert_eq!(table.search(0..count, key), rows.partition_point(|it| it[0] < key));
             assert_eq!(unfold_sign(fold_sign(key as i64)), key as i64);
         }
     }

@@ -84,8 +84,9 @@ impl Shard<'_> {
     ) -> i64 {
         witness.link(a, b, delta, is_move);
         let old = self.forest.add(a, b, delta, witness);
-        let (Derived { slots, sharing, counts, changed, .. }, new) =
+        let (Derived { slots, sharing, counts, live_links, changed, .. }, new) =
             (&mut *self.derived, old + delta);
+        *live_links = *live_links + u64::from(new > 0) - u64::from(old > 0);
         counts.came += u64::from(!is_move && old <= 0 && new > 0);
         counts.went += u64::from(!is_move && old > 0 && new <= 0);
         changed.resize(changed.len().max(a.max(b) as usize / COUNTED + 1), 0);

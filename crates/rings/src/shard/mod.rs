@@ -67,6 +67,7 @@ struct Derived {
     slots: Slots,
     sharing: Sharing,
     counts: Counts,
+    live_links: u64,
     /// See [`Shard::take_changed_ends`].
     changed: Vec<u32>,
 }
@@ -113,6 +114,7 @@ impl SavedShard {
                 slots: Slots::of(&forest, self.secret),
                 sharing: self.sharing_of(&forest, &ghosts),
                 counts: Counts::default(),
+                live_links: live_ends(&forest) / 2,
                 changed: Vec::new(),
             })
         });
@@ -120,6 +122,10 @@ impl SavedShard {
         let verdicts = self.verdicts.lock();
         Shard { saved: self, forest, directory, hubs, ghosts, verdicts, derived }
     }
+}
+
+fn live_ends(forest: &Forest) -> u64 {
+    forest.graph().vertices().iter().map(|it| u64::from(it.degree())).sum()
 }
 
 impl Shard<'_> {
@@ -134,6 +140,11 @@ impl Shard<'_> {
     /// How many vertices it has, ghosts included.
     pub fn size(&self) -> u32 {
         self.derived.slots.len() as u32
+    }
+
+    /// How many of its links have a sum above zero.
+    pub fn live_links(&self) -> u64 {
+        self.derived.live_links
     }
 
     #[inline]
@@ -233,6 +244,7 @@ impl Shard<'_> {
     /// Between epochs: checks that a restore would rebuild what this shard has told.
     pub fn check_derived(&self) {
         assert!(!self.needs_repair());
+        assert_eq!(2 * self.live_links(), live_ends(&self.forest));
         let rebuilt = self.saved.sharing_of(&self.forest, &self.ghosts);
         self.derived.sharing.check_against(&rebuilt);
     }

@@ -1,0 +1,107 @@
+//! The rings of one worker's trees, read as of a complete epoch.
+//!
+//! Most chains have not changed since, and are followed in the present. The rest are taken back through the journals.
+
+use super::facts::{Kind, Next, Node};
+use super::keys::{Keys, in_order, prefetch_bit};
+use super::past::{Past, SCATTERED, STEP};
+use crate::fetch::push_if;
+use crate::look_up::Ring;
+use crate::shard::Shard;
+
+/// So many chains are followed side by side.
+const CHAINS: usize = 128;
+/// To list the nodes that have changed pays if there is a chain for so many of them.
+const LISTED_A_CHAIN: usize = 64;
+
+/// A chain's place among those that were asked for, and the node that it has reached.
+type Chain = (u32, Node);
+
+impl Past<'_> {
+    /// The ring of each of these trees that was in use.
+    pub fn rings(&mut self, trees: impl IntoIterator<Item = u32>) -> Option<Vec<Option<Ring>>> {
+        let (mut chains, mut count) = (Vec::new(), 0);
+        for tree in trees {
+            push_if(&mut chains, tree != 0, (count, Node::new(Kind::Tree, tree)));
+            count += 1;
+        }
+        let mut rings = vec![None; count as usize];
+        self.present()?;
+        let unlisted = self.later[self.changed.0..].iter().flat_map(|it| &it.facts);
+        if LISTED_A_CHAIN * chains.len() > unlisted.map(|it| it.node_count()).sum() {
+            chains = self.follow_unchanged(&chains, &mut rings)?;
+        }
+        self.follow(&chains, &mut rings)?;
+        Some(rings)
+    }
+
+    /// Writes the ring of each chain that has not changed. Returns the others, each at its first node that has.
+    fn follow_unchanged(
+        &mut self,
+        chains: &[Chain],
+        rings: &mut [Option<Ring>],
+    ) -> Option<Vec<Chain>> {
+        let (mut unfinished, mut others) = (Vec::new(), Vec::new());
+        for chains in chains.chunks(CHAINS) {
+            let (shard, open, changed) = self.present_and_changed()?;
+            unfinished.extend_from_slice(chains);
+            while !unfinished.is_empty() {
+                for &(_, node) in &unfinished {
+                    node.prefetch(shard);
+                    prefetch_bit(changed, node.0);
+                    open.inspect(|it| it.prefetch_node(node));
+                }
+                unfinished.retain_mut(|(place, node)| {
+                    if changed.contains(node.0 as usize)
+                        || open.is_some_and(|it| it.has_node(*node))
+                    {
+                        others.push((*place, *node));
+                        return false;
+                    }
+                    let next = Next::now(shard, *node);
+                    match next {
+                        Next::Nothing => {}
+                        Next::Node(next) => *node = next,
+                        Next::Ring(ring) => rings[*place as usize] = Some(ring),
+                    }
+                    matches!(next, Next::Node(_))
+                });
+            }
+            self.spend(SCATTERED * chains.len());
+        }
+        Some(others)
+    }
+
+    /// Writes the ring of each chain. Chains that meet are followed once.
+    fn follow(&mut self, chains: &[Chain], rings: &mut [Option<Ring>]) -> Option<()> {
+        if chains.is_empty() {
+            return Some(());
+        }
+        self.spend(SCATTERED * chains.len());
+        let wanted = in_order(chains.iter().map(|it| it.1.0));
+        let nodes = Keys::some(wanted.iter().map(|it| it.0));
+        let prefetch = |shard: &Shard, it| Node(it).prefetch(shard);
+        let mut nexts = self.when_opened(
+            &nodes,
+            (prefetch, |shard: &Shard, it| Next::now(shard, Node(it))),
+            |open, it| open.has_node(Node(it)),
+            |open| &open.nodes,
+            |it| it.0,
+        )?;
+        self.spend(self.later.len() * nodes.len().min(STEP) * SCATTERED);
+        self.old_facts().rev().for_each(|it| it.undo_nodes(&nodes, &mut nexts));
+        let (mut ends, mut onward) = (vec![None; nexts.len()], Vec::new());
+        for (place, next) in (0..).zip(nexts) {
+            match next {
+                Next::Nothing => {}
+                Next::Node(node) => onward.push((place, node)),
+                Next::Ring(ring) => ends[place as usize] = Some(ring),
+            }
+        }
+        self.follow(&onward, &mut ends)?;
+        for (same, end) in wanted.chunk_by(|a, b| a.0 == b.0).zip(ends) {
+            same.iter().for_each(|it| rings[chains[it.1 as usize].0 as usize] = end);
+        }
+        Some(())
+    }
+}
