@@ -33,7 +33,8 @@ It differs from the load of segments in these ways.
 | Rows go on at 262,144 for each worker and round | A barrier is the only flow control inside the loop. |
 
 An owner stages after 1,024 new accounts in an empty graph, and after 65,536 or a 64th of its accounts in a large one.
-The accounts before that are placed blindly, and anchor their neighbours.
+The accounts before that are placed blindly, and anchor their neighbours. An empty graph
+[no longer has any](bugs/a-first-load-of-many-merchants-outgrows-the-forecast.md).
 
 ## Measured
 

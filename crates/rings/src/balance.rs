@@ -25,20 +25,24 @@ pub struct Balance {
     /// At the top: each worker's size, and the crowded ones that all have been told of.
     sizes: Vec<u32>,
     crowded: Vec<Home>,
-    slack: u64,
+    born: u32,
 }
 
 impl Balance {
     pub fn new(me: Home, middles: Middles, limits: &Limits) -> Self {
         let (roomy, has_room, pairs, told, sizes, crowded) = Default::default();
-        let (run, slack) = (limits.born.div_ceil(middles.workers), limits.born.into());
+        let (run, born) = (1, limits.born);
         let mut balance =
-            Self { me, middles, run, roomy, has_room, pairs, told, sizes, crowded, slack };
+            Self { me, middles, run, roomy, has_room, pairs, told, sizes, crowded, born };
         balance.hear_of_crowded(&[]);
         balance
     }
 
-    pub fn begin_epoch(&mut self, epoch: u64) {
+    /// For an owner with so many `accounts`. While those are few, its runs are short: the first accounts of a large load
+    /// may be its busiest, and their neighbours find room beside them only if they are spread.
+    pub fn begin_epoch(&mut self, epoch: u64, accounts: usize) {
+        let longest = self.born.div_ceil(self.middles.workers);
+        self.run = longest.min(1 + (accounts / self.born as usize) as u32);
         self.pairs = (mix(epoch) >> 40) * u64::from(self.run);
     }
 
@@ -86,7 +90,7 @@ impl Balance {
         let is_crowded = |it: &Home| {
             let over = if self.crowded.binary_search(it).is_ok() { mean / 8 } else { mean / 4 };
             let size = self.sizes.get(usize::from(*it));
-            size.is_some_and(|&size| u64::from(size) > mean + over + self.slack)
+            size.is_some_and(|&size| u64::from(size) > mean + over + u64::from(self.born))
         };
         let crowded = Vec::from_iter(self.middles.shards().filter(is_crowded));
         (crowded != self.crowded).then_some(crowded).inspect(|it| self.crowded = it.clone())

@@ -141,7 +141,6 @@ impl<S: Stage> Host<S> {
             new_accounts: counts.made + accounts as u64,
             new_links: counts.came + ends as u64 / 2,
             lost_links: counts.went,
-            stray_links: load.stray_links(),
         });
     }
 

@@ -91,6 +91,7 @@ impl Phase for Loading {
     fn begin(&mut self, round: u32, cx: &mut Context, _: &mut Vec<load::Message>) {
         if self.has_all_rows {
             self.with(cx, |load, _| load.begin(round));
+            (round == 0).then(|| self.load.give_up_if_few());
         }
     }
 

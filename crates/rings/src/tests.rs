@@ -111,6 +111,14 @@ fn a_flood_of_links_to_one_account_is_shared_among_the_workers() {
 }
 
 #[test]
+fn a_first_load_keeps_the_customers_of_many_merchants_beside_them() {
+    let mut job = Audited::new(Limits::default(), 2, 16, 0);
+    job.epoch((0..60_000).map(|it| ((1000 + it, it % 600), 1)));
+    let ghosts: usize = job.epoch([]).iter().map(|it| it.ghosts.len()).sum();
+    assert!(ghosts < 600, "{ghosts}");
+}
+
+#[test]
 fn small_rings_that_span_workers_are_gathered_unless_memory_is_short() {
     for is_short in [false, true] {
         let mut job = Audited::new(Limits { sweep: 2, born: 16, ..without_loads() }, 2, 8, 0);

@@ -28,8 +28,6 @@ const FIRST_ACCOUNT: u64 = 80;
 const NEW_ACCOUNT: u64 = 180;
 /// On top for one that is linked to an old account.
 const ATTACHED_ACCOUNT: u64 = 250;
-/// For a link of a first load that may make a ghost and an open tree, with their vertices above the shards.
-const STRAY_LINK: u64 = 400;
 /// For a new text id: its code, and the account that it then becomes.
 const NAMED_ACCOUNT: u64 = 200;
 /// For a text id that a lapse leaves unused.
@@ -79,7 +77,6 @@ pub struct Work {
     pub first: u64,
     pub new: u64,
     pub attached: u64,
-    pub stray: u64,
     pub joined_rings: u64,
     pub named: u64,
     pub counted: u64,
@@ -124,7 +121,6 @@ impl Work {
             + self.first * FIRST_ACCOUNT
             + self.new * NEW_ACCOUNT
             + attached * ATTACHED_ACCOUNT
-            + self.stray * STRAY_LINK
             + self.named * NAMED_ACCOUNT
             + unused * UNUSED_ID
             + self.counted * COUNTED_ACCOUNT

@@ -246,17 +246,17 @@ fn the_first_load_reserves_for_the_state_that_its_close_builds() {
     assert!((70..100).contains(&each), "{each} for each account");
 }
 
-/// The merchants get their homes before the load begins to stage. Such a load took 500 bytes for each link.
+/// The merchants come first, and are staged like any account, so their customers cost no more than others.
 #[test]
-fn the_first_load_reserves_for_the_customers_of_many_merchants_but_not_of_one() {
+fn the_first_load_reserves_as_much_for_the_customers_of_many_merchants_as_of_one() {
     let job = |scope: &Scope| dataflow(scope, &Ids::Numbers, Limits::default());
-    for (merchants, bytes) in [(60, 400..600), (1, 70..150)] {
+    for merchants in [60, 1] {
         let links = Vec::from_iter((0..LINKED).map(|it| (it, LINKED + it % merchants, 1i8)));
         let mut run = TestCluster::new(job, 1, 1, 0).unwrap();
         run.feed(LINKS, &links[..200]);
         run.cut_off();
         let each = reserved_once_fed(run, &links[200..]) / LINKED;
-        assert!(bytes.contains(&each), "{each} for each customer of {merchants}");
+        assert!((70..150).contains(&each), "{each} for each customer of {merchants}");
     }
 }
 

@@ -1,7 +1,5 @@
 //! When an owner begins to stage, and what it does in each round of the load.
 
-use std::collections::BTreeMap;
-
 use super::dealer::{ACCOUNT, Dealer};
 use super::message::Message;
 use super::owner::Owner;
@@ -23,12 +21,10 @@ const LAST_OFFERS: u32 = LAST_START + 1;
 const WRITING: u32 = LAST_OFFERS + 1;
 /// No piece is heavier than one part in so many of a shard, or the shards would be uneven.
 const PIECES_A_SHARD: u64 = 64;
-/// An account with so many times [`Limits::hub`] links has become a hub, so its further neighbours get no ghosts.
-const SURELY_A_HUB: u32 = 4;
 /// To sort or look at so many ends or places costs about as much as a message does.
 const LOOKS_A_MESSAGE: usize = 4;
 
-/// What a round is for. It is the same on every worker.
+/// What a round is for. It is the same on every worker that takes part.
 #[derive(Clone, Copy, Default, PartialEq)]
 enum Task {
     /// The rows are still arriving.
@@ -43,6 +39,8 @@ enum Task {
     },
     WriteHomes,
     SendRows,
+    /// This owner sends on the little that it has staged, in the first round, and takes no further part.
+    SendAll,
 }
 
 /// One worker's part in one epoch's load.
@@ -51,9 +49,8 @@ pub struct Load {
     task: Task,
     /// How many more new accounts this owner gives a home at once.
     allowance: usize,
-    /// If the owner had no account: how many staged links lead to each of those that it placed blindly, and their sum.
-    blindly_placed: Option<BTreeMap<u64, u32>>,
-    stray_links: u64,
+    /// If the owner had no account, it stages all. But it takes no part in the search unless it has so many ends.
+    fewest_searched: usize,
     staging: Staging,
     search: Search,
     /// That of all its vertices.
@@ -89,14 +86,16 @@ impl Task {
 impl Load {
     /// For an owner with so many `accounts`. `key` is secret, and the same on all workers.
     pub fn new(limits: Limits, key: u64, accounts: usize) -> Self {
-        // The first accounts of a graph are placed blindly, so they had better be few.
-        let least = limits.staged.min(accounts + limits.staged / NEW_ONE_IN);
+        // The first accounts of a graph are often its busiest, and so must not be placed blindly.
+        let few = limits.staged / NEW_ONE_IN;
+        let least = limits.staged.min(accounts + few);
+        let (allowance, fewest_searched) =
+            if accounts == 0 { (0, few) } else { (least.max(accounts / NEW_ONE_IN), 0) };
         Self {
             limits,
             task: Task::Stage,
-            allowance: least.max(accounts / NEW_ONE_IN),
-            blindly_placed: (accounts == 0).then(BTreeMap::new),
-            stray_links: 0,
+            allowance,
+            fewest_searched,
             staging: Staging::new(Keys(key)),
             search: Search::default(),
             weight: 0,
@@ -148,18 +147,21 @@ impl Load {
         self.staging.size()
     }
 
-    /// How many staged links lead to accounts that a first load placed blindly. Their shards may lack room for all
-    /// those neighbours, and then each such link makes a ghost and an open tree.
-    pub fn stray_links(&self) -> u64 {
-        self.stray_links
-    }
-
     pub fn begin(&mut self, round: u32) {
         (self.task, self.progress) = (Task::of(round, self.limits), 0);
         self.search.begin_round(Task::of(round + 1, self.limits) == Task::WriteHomes);
         let share = self.weight / PIECES_A_SHARD;
         let least = (self.limits.piece / 64).max(4 * ACCOUNT);
         self.search.piece = (share.min(self.limits.piece.into()) as u32).max(least);
+    }
+
+    /// Call it once the first round has begun. An owner that has staged only because it had no account, and has met few,
+    /// then sends its rows on without homes, so that a small graph needs no search.
+    pub fn give_up_if_few(&mut self) {
+        if self.staging.has_begun() && self.size().1 < self.fewest_searched {
+            self.staging.set_all_aside();
+            self.task = Task::SendAll;
+        }
     }
 
     pub fn handle(&mut self, messages: &[Message], owner: &mut impl Owner, out: &mut Vec<Message>) {
@@ -175,11 +177,6 @@ impl Load {
                 };
                 if owner.home(to).is_none() {
                     self.add((to, from), (0, delta), owner);
-                } else if let Some(placed) = &mut self.blindly_placed {
-                    let links = placed.entry(to).or_default();
-                    if *links < SURELY_A_HUB.saturating_mul(self.limits.hub) {
-                        (*links, self.stray_links) = (*links + 1, self.stray_links + 1);
-                    }
                 }
             }
         }
@@ -211,8 +208,12 @@ impl Load {
     /// Returns how many messages' worth it has done, or `None` if the round has no work left.
     fn work_a_little(&mut self, owner: &mut impl Owner, out: &mut Vec<Message>) -> Option<usize> {
         let Self { staging, search, .. } = self;
-        if !staging.has_begun() || self.task == Task::Stage {
+        if !staging.has_begun() || self.task == Task::Stage || self.has_ended {
             return None;
+        } else if self.task == Task::SendAll {
+            let sent = staging.send_the_rest(owner);
+            self.has_ended = sent.is_none();
+            return sent;
         } else if self.task == Task::SendRows {
             (self.progress < self.limits.in_flight).then_some(())?;
             let bucket = search.staged.buckets.pop();

@@ -50,6 +50,8 @@ struct Run {
     loads: Vec<Load>,
     limits: Limits,
     random: Rng,
+    /// Whether an owner may give up if it has staged little.
+    may_give_up: bool,
 }
 
 impl Run {
@@ -62,7 +64,13 @@ impl Run {
             load.deal_to(worker, workers.into(), (0..).zip(sizes.iter().copied()));
             load
         });
-        Self { model, loads: loads.collect(), limits, random: Rng::with_seed(seed) }
+        Self {
+            model,
+            loads: loads.collect(),
+            limits,
+            random: Rng::with_seed(seed),
+            may_give_up: false,
+        }
     }
 
     fn owner(&self, account: u64) -> usize {
@@ -102,6 +110,9 @@ impl Run {
                 break;
             }
             self.loads.iter_mut().for_each(|it| it.begin(round));
+            if round == 0 && self.may_give_up {
+                self.loads.iter_mut().for_each(Load::give_up_if_few);
+            }
             let mut is_working = true;
             while is_working || !out.is_empty() {
                 self.deliver_some(&mut out);
@@ -226,6 +237,25 @@ fn every_change_is_sent_on_once_and_every_linked_account_has_a_home() {
         let mut small = sums(&rows).into_iter().filter(|it| it.1 % 256 != 0);
         assert!(small.all(|((a, b), _)| model.home(a).and(model.home(b)).is_some()), "seed {seed}");
     }
+}
+
+#[test]
+fn every_change_is_sent_on_once_though_some_owners_give_up() {
+    let mut mixed = 0;
+    for seed in 0..100 {
+        let random = &mut Rng::with_seed(seed);
+        let rows =
+            Vec::from_iter((0..random.usize(1900..2200)).map(|_| {
+                (random.u64(..3000), random.u64(..3000), [1, 1, -1, 300][random.usize(..4)])
+            }));
+        let mut run = Run::new(Model::default(), 4, Limits::default(), seed);
+        run.may_give_up = true;
+        run.feed(rows.iter().copied());
+        let model = run.finish();
+        assert_eq!(sums(&model.sent), sums(&rows), "seed {seed}");
+        mixed += u32::from((1..2000).contains(&model.homes.len()));
+    }
+    assert!(mixed > 10, "only {mixed} loads had owners of both kinds");
 }
 
 #[test]
