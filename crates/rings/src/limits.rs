@@ -63,7 +63,7 @@ impl Default for Limits {
             workers_a_second_middle: 15,
             heavy: 16,
             giant: 256,
-            sweep: 10,
+            sweep: 7,
             moved: 256,
             born: 1 << 11,
             piece: 1 << 16,

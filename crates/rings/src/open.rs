@@ -14,9 +14,9 @@ use crate::message::{Arrival, Message};
 use crate::phase::{Context, Phase};
 use crate::shard::Witness;
 
-/// A tree of `size` vertices that a sweep passes moves with a chance of `EFFORT / size`, if it shares just one account.
-/// Any other would take edges along, and the top would have to hear of them again.
-const EFFORT: u64 = 6;
+/// A tree of `size` vertices that a sweep passes moves with a chance of `(EFFORT / size)²`, if it shares just one account.
+/// Any other would take edges along. A move spares the middles one edge, however many accounts it costs.
+const EFFORT: u64 = 4;
 
 /// So many trees are swept together.
 const TREES: usize = 256;
@@ -40,7 +40,8 @@ impl Open {
         let (forest, mut members) = (&cx.shard.forest, Vec::new());
         let trees = self.unswept.by_ref().take(cx.limits.step.min(TREES));
         for tree in trees.map(|it| forest.tree(Tier::Lower, it)) {
-            let is_lucky = || mix(tree.sum ^ cx.epoch.0) % u64::from(tree.size) < EFFORT;
+            let is_lucky =
+                || mix(tree.sum ^ cx.epoch.0) % u64::from(tree.size).pow(2) < EFFORT.pow(2);
             if tree.shared == 1 && tree.size <= cx.limits.moved && is_lucky() {
                 members.push((0, tree.root));
             }

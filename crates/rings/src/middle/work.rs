@@ -1,6 +1,5 @@
 //! A middle's state, and what it does with its messages.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
@@ -13,10 +12,12 @@ use crate::forest::{Bounds, Forest, SavedForest, Tier};
 use crate::ids::{ABSENT, Home, Label};
 use crate::middles::Middles;
 use crate::shard::{GhostLabels, SavedGhostLabels, SavedVerdicts, Sharing, Verdicts};
-use crate::top::{Batch, FromTop, Labels, Slots, ToTop};
+use crate::top::{Batch, FromTop, Inbox, Labels, Slots, ToTop};
 
 /// A message takes about as much of a budget as so many vertices of a repair do.
 const MESSAGE: usize = 4;
+/// A repair follows at most about so many reports, since all that it changes is published in one step.
+const UNPUBLISHED: usize = 1 << 15;
 /// While reports wait they come first, since they may outdate any verdict. But no more changes than this stay untold.
 const UNTOLD: usize = if cfg!(test) { 20 } else { 1 << 17 };
 
@@ -55,7 +56,7 @@ struct Derived {
     relay: Relay,
     batch: Batch,
     /// What waits to be handled: shards' reports, ghosts' labels, and the top's news.
-    reports: VecDeque<Vec<ToTop>>,
+    reports: Inbox,
     labels: Vec<(Label, Label, u32)>,
     news: Vec<(Home, Vec<FromTop>)>,
 }
@@ -140,7 +141,7 @@ impl Middle<'_> {
 
     /// This and the next two only queue their messages, for [`Self::work`].
     pub fn hear_from_below(&mut self, reports: Vec<ToTop>) {
-        self.derived.reports.push_back(reports);
+        self.derived.reports.push(reports);
     }
 
     pub fn hear_from_middle(&mut self, labels: Vec<(Label, Label, u32)>) {
@@ -162,12 +163,16 @@ impl Middle<'_> {
             // Half of the budget is left for the repair.
             let kept = budget / 2;
             while budget > kept
-                && let Some(reports) = self.derived.reports.pop_front()
+                && let Some(reports) = self.derived.reports.pop()
             {
                 self.apply(&reports);
                 budget = budget.saturating_sub(MESSAGE * reports.len()).max(kept);
             }
             self.apply_labels();
+            if self.derived.reports.is_far_behind(UNPUBLISHED) {
+                return false;
+            }
+            self.derived.reports.heard = 0;
         }
         if self.forest.needs_repair() || self.derived.sharing.has_news() {
             out.has_repaired = true;

@@ -8,6 +8,7 @@
 
 mod aliases;
 mod batch;
+mod inbox;
 mod messages;
 mod slots;
 #[cfg(test)]
@@ -16,6 +17,7 @@ mod verdicts;
 mod work;
 
 pub use batch::Batch;
+pub use inbox::Inbox;
 pub use messages::{FromTop, Giant, ToTop, Verdict};
 pub use slots::{Labels, Slots};
 pub use work::{SavedTop, Top};

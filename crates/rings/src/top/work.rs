@@ -1,12 +1,12 @@
 //! The top's state, and when it repairs.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_dataflow::{Cells, Column, Scope};
 
 use super::batch::Batch;
+use super::inbox::Inbox;
 use super::messages::{FromTop, ToTop};
 use super::slots::{Labels, Slots};
 use super::verdicts::Verdicts;
@@ -30,12 +30,11 @@ pub struct SavedTop {
 #[derive(Default)]
 struct Cache {
     generation: Option<u64>,
-    inbox: VecDeque<Vec<ToTop>>,
+    inbox: Inbox,
     batch: Batch,
     slots: Slots,
     verdicts: Verdicts,
-    /// The messages since the last repair, the vertices that it placed, and those that all have placed.
-    heard: u64,
+    /// The vertices that the last repair placed, and those that all have placed.
     cost: u64,
     placed: u64,
 }
@@ -81,7 +80,7 @@ impl<'a> Top<'a> {
 
     /// Queues some of one shard's messages for [`Self::work`]. No repair comes between them.
     pub fn handle(&mut self, messages: Vec<ToTop>) {
-        self.cache.inbox.push_back(messages);
+        self.cache.inbox.push(messages);
     }
 
     /// Works until the budget is spent, and returns whether nothing is left to do for now.
@@ -104,14 +103,19 @@ impl<'a> Top<'a> {
     ) -> Option<()> {
         loop {
             self.tell(budget, out)?;
-            let Cache { heard, cost, ref inbox, .. } = *self.cache;
+            let Cache { cost, ref inbox, .. } = *self.cache;
+            let heard = inbox.heard as u64;
             let pays = heard > 0 && PLACED_A_MESSAGE * heard >= cost;
-            let is_due = if inbox.is_empty() { pays || has_closed } else { pays && heard >= BATCH };
+            let is_due = if inbox.is_empty() {
+                pays || has_closed
+            } else {
+                pays && heard >= BATCH && !inbox.is_far_behind(usize::MAX)
+            };
             if self.forest.is_repairing() || is_due && self.forest.needs_repair() {
                 self.repair(budget)?;
             } else if *budget == 0 {
                 return None;
-            } else if let Some(messages) = self.cache.inbox.pop_front() {
+            } else if let Some(messages) = self.cache.inbox.pop() {
                 self.apply(&messages);
                 *budget = budget.saturating_sub(4 * messages.len());
             } else {
@@ -133,18 +137,17 @@ impl<'a> Top<'a> {
         self.forest.repair(budget, &mut cache.verdicts).then_some(())?;
         self.forest.forget_touched();
         let placed = std::mem::replace(&mut cache.placed, self.forest.placed());
-        (cache.heard, cache.cost) = (0, cache.placed - placed);
+        (cache.inbox.heard, cache.cost) = (0, cache.placed - placed);
         cache.verdicts.begin_labels();
         Some(())
     }
 
     /// Messages of one kind are applied together, so that the processor can foresee more branches.
     fn apply(&mut self, messages: &[ToTop]) {
-        let Cache { slots, batch, verdicts, heard, .. } = &mut *self.cache;
+        let Cache { slots, batch, verdicts, .. } = &mut *self.cache;
         batch.add(messages, |it| slots.get_or_add(it, &mut self.pages, &mut self.forest));
         batch.weigh(&mut self.forest, self.saved.giant, verdicts);
         batch.link(&mut self.forest, verdicts);
-        *heard += messages.len() as u64;
     }
 
     /// The change since the last call in the digest of the rings that have labels.
