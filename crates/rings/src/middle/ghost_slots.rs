@@ -28,6 +28,12 @@ impl GhostSlots {
         it
     }
 
+    /// How many are in use, and how many are free.
+    #[cfg(test)]
+    pub fn counts(&self) -> [usize; 2] {
+        [self.by_label.len(), self.free.len()]
+    }
+
     #[inline]
     pub fn prefetch(&self, label: Label) {
         self.by_label.prefetch(label.into());

@@ -300,3 +300,15 @@ impl Middle<'_> {
         labels.extend(slots.into_iter().map(|it| names.label(it)));
     }
 }
+
+#[cfg(test)]
+impl Middle<'_> {
+    /// Between epochs: checks that a restore would rebuild what this middle has told, and that no ghost has leaked.
+    pub fn check_derived(&self) {
+        let (level, giant) = (self.saved.middles, self.saved.giant);
+        let sharing = Sharing::of(&self.forest, &self.ghosts, self.me, level.above(), giant);
+        self.derived.sharing.check_against(&sharing);
+        let ghosts = GhostSlots::of(&self.forest, Labels::new(&self.pages, level), &self.names);
+        assert_eq!(self.derived.ghost_slots.counts(), ghosts.counts());
+    }
+}

@@ -188,3 +188,19 @@ fn a_giant_that_grows_costs_a_message_for_each_worker_and_an_empty_epoch_none() 
         assert_eq!(epoch(top, model, []), 0);
     });
 }
+
+#[test]
+fn a_giant_whose_root_is_replaced_keeps_its_alias() {
+    with_top(|top, model| {
+        let star = |a, delta| (10..5000).map(move |b| ToTop::Edge { a, b, delta });
+        let beside = [(6000, 10), (6001, 11)].map(|(a, b)| ToTop::Edge { a, b, delta: 1 });
+        let pairs = [(6000, 6002), (6001, 6003)].map(|(a, b)| ToTop::Edge { a, b, delta: 1 });
+        let labels = (10..5000).chain(6000..6004).map(|it| totals(it, 2));
+        epoch(top, model, labels.chain(star(9, 1)).chain(pairs));
+        let alias = model.giant_of(10).alias;
+        // Two small trees now touch it, and either could take in what it loses.
+        let sent = epoch(top, model, star(9, -1).chain(star(8, 1)).chain(beside));
+        assert_eq!([10, 4999, 6003].map(|it| model.giant_of(it).alias), [alias; 3]);
+        assert!(sent < 20, "{sent}");
+    });
+}
