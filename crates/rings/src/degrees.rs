@@ -3,6 +3,7 @@
 //! A hub's links lie with its neighbours, so each worker has a sample of them. Any other link lies at either end, as
 //! a hash decides. So about as many of an account's links lie elsewhere as lead from its home to ghosts.
 
+use crate::fetch::GROUP;
 use crate::graph::Vertex;
 use crate::ids::Slot;
 use crate::shard::Shard;
@@ -25,20 +26,54 @@ pub struct Degree {
     pub is_negative: bool,
 }
 
-/// `None` for the ghost of an account that is no hub.
-#[inline]
-pub fn degree_of(slot: Slot, shard: &Shard, shards: u32) -> Option<Degree> {
+/// Tells of the accounts in some `slots`, in no order, except for the ghosts of those that are no hubs.
+pub fn each_degree(
+    slots: impl Iterator<Item = Slot>,
+    shard: &Shard,
+    shards: u32,
+    mut each: impl FnMut(Degree),
+) {
+    let (graph, mut others) = (shard.forest.graph(), Vec::new());
+    for slot in slots {
+        // Nearly every vertex says all by itself.
+        let vertex = graph.at(slot);
+        let ends = u64::from(vertex.degree()) + u64::from(vertex.ghosts());
+        let is_plain = vertex.home().is_none()
+            && !(vertex.is(Vertex::HUB | Vertex::SPARE) || vertex.owes())
+            && (ends < READ_FROM || vertex.ghosts() == 0);
+        if is_plain {
+            each(Degree {
+                account: vertex.id,
+                is_home: true,
+                ends,
+                in_all: ends,
+                is_negative: false,
+            });
+        } else if vertex.home().is_none() || shard.hubs.home(vertex.id).is_some() {
+            others.push(slot);
+        }
+    }
+    for group in others.chunks(GROUP) {
+        group.iter().for_each(|&it| graph.prefetch_list(it, 0));
+        group.iter().for_each(|&it| graph.prefetch_neighbours(it));
+        group.iter().for_each(|&it| each(degree_of(it, shard, shards)));
+    }
+}
+
+/// The vertex is at home, or else a hub's ghost.
+fn degree_of(slot: Slot, shard: &Shard, shards: u32) -> Degree {
     let graph = shard.forest.graph();
     let vertex = graph.at(slot);
     let is_home = vertex.home().is_none();
-    let is_hub =
-        if is_home { vertex.is(Vertex::HUB) } else { shard.hubs.home(vertex.id).is_some() };
-    if !is_home && !is_hub {
-        return None;
-    }
+    let is_hub = !is_home || vertex.is(Vertex::HUB);
     let live = u64::from(vertex.degree());
     let here = live + graph.debts(slot).count() as u64;
-    let elsewhere = match shard.ghosts(slot).count() as u64 {
+    let ghosts = if vertex.is(Vertex::SPARE) {
+        shard.ghosts(slot).count() as u64
+    } else {
+        vertex.ghosts().into()
+    };
+    let elsewhere = match ghosts {
         _ if is_hub => 0,
         ghosts if ghosts == 0 || here + ghosts < READ_FROM => ghosts,
         ghosts => {
@@ -49,5 +84,5 @@ pub fn degree_of(slot: Slot, shard: &Shard, shards: u32) -> Option<Degree> {
     };
     let ends = here + elsewhere;
     let in_all = if is_hub { ends * u64::from(shards) } else { ends };
-    Some(Degree { account: vertex.id, is_home, ends, in_all, is_negative: here > 2 * live })
+    Degree { account: vertex.id, is_home, ends, in_all, is_negative: here > 2 * live }
 }
