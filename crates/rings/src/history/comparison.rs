@@ -8,11 +8,11 @@
 use fixedbitset::FixedBitSet;
 use tidewater_dataflow::Epoch;
 
+use super::chains::{Chains, OldNodes};
 use super::facts::{Kind, Member, Next, Node};
 use super::journal::Journal;
 use super::keys::in_order;
 use super::trees::walk_together;
-use crate::change::mix;
 use crate::fetch::prefetch;
 use crate::forest::Tier;
 use crate::ids::Slot;
@@ -21,7 +21,7 @@ use crate::map::Map;
 use crate::shard::Shard;
 
 /// So many slots or nodes are fetched together.
-const TOGETHER: usize = 128;
+pub(super) const TOGETHER: usize = 128;
 /// So many added slots are read at a time.
 const NEW_AT_A_TIME: u32 = 1 << 12;
 
@@ -31,13 +31,22 @@ pub struct Outcome {
     pub ring: Ring,
     pub alias: Option<u32>,
     /// If it is a giant, the old giant whose accounts it takes over.
-    continues: Option<u64>,
+    pub(super) continues: Option<u64>,
 }
 
 impl Outcome {
-    fn alone(id: u64) -> Self {
+    pub(super) fn alone(id: u64) -> Self {
         Self { ring: Ring { id, size: 1 }, alias: None, continues: None }
     }
+}
+
+/// What can be known of a newcomer before the verdicts are in.
+#[derive(Clone, Copy)]
+pub(super) struct Found {
+    pub slot: Slot,
+    pub account: u64,
+    pub tree: u32,
+    pub old: Option<Ring>,
 }
 
 pub struct Newcomer {
@@ -65,29 +74,46 @@ pub struct Comparison<'a, 's> {
     pub(super) changes: Changes,
 }
 
+/// A slot, what it held, and what it holds now.
+pub(super) type ChangedSlot = (Slot, Member, Member);
+
 /// What a comparison begins by finding. It can be kept from step to step.
 pub(super) struct Changes {
-    /// The old slots and the nodes that have changed, in ascending order, with what they held. Slots also have what they
-    /// hold now.
-    pub slots: Vec<(Slot, Member, Member)>,
+    pub slots: Vec<ChangedSlot>,
+    /// The nodes that have changed, in ascending order, with where they led.
     pub nodes: Vec<(Node, Next)>,
-    old_nodes: OldNodes,
-    continues: Map<u32, Option<u64>>,
+    pub old_nodes: OldNodes,
+    pub continues: Map<u32, Option<u64>>,
+}
+
+/// The old slots that have changed, in ascending order. Verdicts change none.
+pub(super) fn changed_slots(journal: &Journal, shard: &Shard) -> Vec<ChangedSlot> {
+    assert!(journal.is_sifted(), "the shard has changed in this step");
+    let order = in_order(journal.slots.iter().map(|it| it.0));
+    let mut slots = Vec::with_capacity(order.len());
+    for group in order.chunks(TOGETHER) {
+        group.iter().for_each(|it| shard.forest.graph().prefetch_vertex(it.0));
+        group.iter().for_each(|it| prefetch(&journal.slots, it.1 as usize));
+        for &(slot, place) in group {
+            let (old, new) = (journal.slots[place as usize].1, Member::now(shard, slot));
+            slots.extend((old != new).then_some((slot, old, new)));
+        }
+    }
+    slots
 }
 
 impl<'a, 's> Comparison<'a, 's> {
     pub fn new(journal: &'a Journal, shard: &'a Shard<'s>) -> Self {
+        Self::with_slots(journal, shard, changed_slots(journal, shard))
+    }
+
+    /// The same, given the [`changed_slots`].
+    pub(super) fn with_slots(
+        journal: &'a Journal,
+        shard: &'a Shard<'s>,
+        slots: Vec<ChangedSlot>,
+    ) -> Self {
         assert!(journal.is_sifted(), "the shard has changed in this step");
-        let order = in_order(journal.slots.iter().map(|it| it.0));
-        let mut slots = Vec::with_capacity(order.len());
-        for group in order.chunks(TOGETHER) {
-            group.iter().for_each(|it| shard.forest.graph().prefetch_vertex(it.0));
-            group.iter().for_each(|it| prefetch(&journal.slots, it.1 as usize));
-            for &(slot, place) in group {
-                let (old, new) = (journal.slots[place as usize].1, Member::now(shard, slot));
-                slots.extend((old != new).then_some((slot, old, new)));
-            }
-        }
         let order = in_order(journal.nodes.iter().map(|it| it.0.0));
         let mut nodes = Vec::with_capacity(order.len());
         for group in order.chunks(TOGETHER) {
@@ -125,11 +151,27 @@ impl<'a, 's> Comparison<'a, 's> {
     /// Tells of each newcomer, and returns their slots. Unless it is to go `through_added` slots, it tells only of those
     /// in them that have come from another worker.
     pub fn newcomers(&self, through_added: bool, mut each: impl FnMut(Newcomer)) -> FixedBitSet {
+        let mut chains = Chains::new(self);
+        self.find_newcomers(through_added, |found| chains.give_rings(found, &mut each))
+    }
+
+    /// Tells of each newcomer that has been [found](Self::find_newcomers).
+    pub(super) fn give_rings(&self, found: &[Found], mut each: impl FnMut(Newcomer)) {
+        let mut chains = Chains::new(self);
+        found.chunks(TOGETHER).for_each(|it| chains.give_rings(it, &mut each));
+    }
+
+    /// Like [`Self::newcomers`], in groups, and without their new rings. So it is right before the verdicts are in.
+    pub(super) fn find_newcomers(
+        &self,
+        through_added: bool,
+        mut each: impl FnMut(&[Found]),
+    ) -> FixedBitSet {
         // The hash has a random seed.
         let mut arrivals = foldhash::HashMap::from_iter(self.journal.arrivals.iter().copied());
-        let (mut slots, mut chains, mut group) =
-            (FixedBitSet::new(), Chains::new(self), Vec::new());
-        let mut compare = |some: &[(Slot, Member, Member)]| {
+        let (mut slots, mut chains) = (FixedBitSet::new(), Chains::new(self));
+        let (mut group, mut found) = (Vec::new(), Vec::new());
+        let mut compare = |some: &[ChangedSlot]| {
             slots.grow(some.last().map_or(0, |it| it.0 as usize + 1));
             for some in some.chunks(TOGETHER) {
                 group.clear();
@@ -137,21 +179,18 @@ impl<'a, 's> Comparison<'a, 's> {
                     .extend(some.iter().filter(|it| it.2.is_at_home() && !is_stayer(&it.1, &it.2)));
                 let old_tree =
                     |old: Member, new: Member| lower(old.tree).filter(|_| old.id == new.id);
-                let trees =
-                    group.iter().map(|&(_, old, new)| [old_tree(old, new), lower(new.tree)]);
-                let ends = chains.follow(trees);
-                for (&(slot, old, new), &[before, now]) in group.iter().zip(ends) {
+                let ends =
+                    chains.follow(group.iter().map(|&(_, old, new)| [old_tree(old, new), None]));
+                found.clear();
+                for (&(slot, old, new), &[before, _]) in group.iter().zip(ends) {
                     let old = match old_tree(old, new) {
                         Some(_) => before.map(|it| it.ring),
                         None => arrivals.remove(&new.id),
                     };
                     slots.insert(slot as usize);
-                    let outcome = match new.tree {
-                        0 => Outcome::alone(new.id),
-                        _ => now.expect("each tree has a ring"),
-                    };
-                    each(Newcomer { slot, account: new.id, tree: new.tree, old, new: outcome });
+                    found.push(Found { slot, account: new.id, tree: new.tree, old });
                 }
+                each(&found);
             }
         };
         compare(&self.changes.slots);
@@ -167,12 +206,13 @@ impl<'a, 's> Comparison<'a, 's> {
             let slots =
                 Vec::from_iter(group.iter().map(|it| self.shard.slot_of(it.0).unwrap_or(0)));
             slots.iter().for_each(|&it| self.shard.forest.graph().prefetch_vertex(it));
-            let tree = |slot| Member::now(self.shard, slot).tree;
-            let ends = chains.follow(slots.iter().map(|&it| [None, lower(tree(it))]));
-            for ((&(account, old), slot), [_, now]) in group.iter().zip(slots).zip(ends) {
-                let new = now.unwrap_or(Outcome::alone(account));
-                each(Newcomer { slot, account, tree: tree(slot), old: Some(old), new });
-            }
+            let found = |(&(account, old), slot)| Found {
+                slot,
+                account,
+                tree: Member::now(self.shard, slot).tree,
+                old: Some(old),
+            };
+            each(&Vec::from_iter(group.iter().zip(slots).map(found)));
         }
         slots
     }
@@ -243,118 +283,11 @@ impl<'a, 's> Comparison<'a, 's> {
     }
 }
 
-/// Where the nodes that have changed led, in a table whose entries can be fetched ahead. It has unused ones, of node 0.
-struct OldNodes(Vec<(Node, [u32; 4])>);
-
-impl OldNodes {
-    fn new(nodes: &[(Node, Next)]) -> Self {
-        let mut table = Self(vec![(Node(0), [0; 4]); 2 * nodes.len() + 1]);
-        for group in nodes.chunks(TOGETHER) {
-            group.iter().for_each(|it| table.prefetch(it.0));
-            for &(node, next) in group {
-                let at = table.find(node);
-                table.0[at] = (node, bytemuck::cast(next.encode()));
-            }
-        }
-        table
-    }
-
-    #[inline]
-    fn start(&self, node: Node) -> usize {
-        ((mix(node.0.into()) >> 32) as usize * self.0.len()) >> 32
-    }
-
-    #[inline]
-    fn prefetch(&self, node: Node) {
-        prefetch(&self.0, self.start(node));
-        prefetch(&self.0, self.start(node) + 2);
-    }
-
-    #[inline]
-    fn find(&self, node: Node) -> usize {
-        let mut at = self.start(node);
-        while ![Node(0), node].contains(&self.0[at].0) {
-            at = if at + 1 == self.0.len() { 0 } else { at + 1 };
-        }
-        at
-    }
-
-    #[inline]
-    fn get(&self, node: Node) -> Option<Next> {
-        let (found, next) = self.0[self.find(node)];
-        (found == node).then(|| Next::decode(bytemuck::cast(next)))
-    }
-}
-
-/// Follows many chains side by side, so that their cache misses overlap.
-struct Chains<'c, 'a, 's> {
-    comparison: &'c Comparison<'a, 's>,
-    /// Each is `[before, now]`. Nothing is said to continue a ring of before.
-    ends: Vec<[Option<Outcome>; 2]>,
-    /// Where the unfinished ones are, after their places among all those ends.
-    unfinished: Vec<(usize, Node)>,
-    /// The last alias that was read now, since most chains that reach any reach the same.
-    giant: Option<Outcome>,
-}
-
-impl<'c, 'a, 's> Chains<'c, 'a, 's> {
-    fn new(comparison: &'c Comparison<'a, 's>) -> Self {
-        Self { comparison, ends: Vec::new(), unfinished: Vec::new(), giant: None }
-    }
-
-    /// For each pair, the ring that the first led to when the epoch began, and the ring that the second leads to now.
-    fn follow(
-        &mut self,
-        pairs: impl Iterator<Item = [Option<Node>; 2]>,
-    ) -> &[[Option<Outcome>; 2]] {
-        let Self { comparison, ends, unfinished, giant } = self;
-        let shard = comparison.shard;
-        ends.clear();
-        for [before, now] in pairs {
-            unfinished.extend(before.map(|it| (2 * ends.len(), it)));
-            unfinished.extend(now.map(|it| (2 * ends.len() + 1, it)));
-            ends.push([None; 2]);
-        }
-        while !unfinished.is_empty() {
-            unfinished.iter().for_each(|it| it.1.prefetch(shard));
-            let before = unfinished.iter().filter(|it| it.0 % 2 == 0);
-            before.for_each(|it| comparison.changes.old_nodes.prefetch(it.1));
-            unfinished.retain_mut(|&mut (place, ref mut node)| {
-                let (end, is_now) = (&mut ends.as_flattened_mut()[place], place % 2 == 1);
-                let alias = (node.kind() == Kind::Alias).then(|| node.index());
-                if is_now && alias.is_some() && giant.is_some_and(|it| it.alias == alias) {
-                    *end = *giant;
-                    return false;
-                }
-                let noted = if is_now { None } else { comparison.changes.old_nodes.get(*node) };
-                match noted.unwrap_or_else(|| Next::now(shard, *node)) {
-                    Next::Nothing => {}
-                    Next::Node(next) => {
-                        *node = next;
-                        return true;
-                    }
-                    Next::Ring(ring) => {
-                        *end = Some(Outcome { ring, alias, continues: None });
-                        if let Some(it) = alias.filter(|_| is_now) {
-                            let told = comparison.changes.continues.get(&it).copied();
-                            let continues = told.unwrap_or(Some(ring.id));
-                            *giant = Some(Outcome { ring, alias, continues });
-                            *end = *giant;
-                        }
-                    }
-                }
-                false
-            });
-        }
-        ends
-    }
-}
-
 fn is_stayer(old: &Member, new: &Member) -> bool {
     old.is_at_home() && new.is_at_home() && (old.id, old.tree) == (new.id, new.tree)
 }
 
-fn lower(tree: u32) -> Option<Node> {
+pub(super) fn lower(tree: u32) -> Option<Node> {
     (tree != 0).then(|| Node::new(Kind::Tree, tree))
 }
 

@@ -5,7 +5,7 @@
 
 use fixedbitset::FixedBitSet;
 
-use super::comparison::{Comparison, Stayers};
+use super::comparison::{Comparison, Found, Newcomer, Stayers};
 use super::feed_rows::FeedRows;
 use super::table::Table;
 use super::trees::{each_stayer, lower_trees, trees_in_giants};
@@ -32,6 +32,24 @@ pub(super) struct Draft {
     newcomers: FixedBitSet,
 }
 
+/// The newcomers that a feed may list, and their slots. They can be found before the verdicts are in.
+pub(super) struct Newcomers(Vec<Found>, FixedBitSet);
+
+impl Newcomers {
+    pub fn new(comparison: &Comparison) -> Self {
+        let mut found = Vec::with_capacity(comparison.changes.slots.len());
+        let through_added = first_loaded(comparison).is_none();
+        let slots = comparison.find_newcomers(through_added, |it| found.extend_from_slice(it));
+        Self(found, slots)
+    }
+}
+
+/// The first slot that the epoch has added, if it is a load.
+fn first_loaded(Comparison { journal, shard, .. }: &Comparison) -> Option<Slot> {
+    let (first, end) = (journal.added.start, shard.forest.graph().len());
+    (end.saturating_sub(first) > end / LOADED_ONE_IN).then_some(first)
+}
+
 impl Draft {
     pub fn new(comparison: &Comparison, listed_one_in: u64) -> Self {
         let shard = comparison.shard;
@@ -50,16 +68,16 @@ impl Draft {
             }
         }
         unlisted.sort_unstable();
-        let (first_added, end) = (comparison.journal.added.start, shard.forest.graph().len());
-        let loaded = (end.saturating_sub(first_added) > end / LOADED_ONE_IN).then_some(first_added);
+        let loaded = first_loaded(comparison);
         let (listing, newcomers) = Default::default();
         Self { walked, unlisted, loaded, listing, newcomers }
     }
 
-    pub fn list_newcomers(&mut self, comparison: &Comparison) {
+    /// They may have been `found` ahead.
+    pub fn list_newcomers(&mut self, comparison: &Comparison, found: Option<Newcomers>) {
         let Self { unlisted, loaded, listing, .. } = self;
         listing.listed.reserve(comparison.changes.slots.len());
-        self.newcomers = comparison.newcomers(loaded.is_none(), |it| {
+        let list = |it: Newcomer| {
             let is_its_own = it.account == it.new.ring.id;
             let is_unlisted = || {
                 loaded.is_some_and(|first| it.slot >= first) && !is_its_own
@@ -71,7 +89,14 @@ impl Draft {
             {
                 listing.add(it.account, it.new.ring.id);
             }
-        });
+        };
+        self.newcomers = match found {
+            Some(Newcomers(found, slots)) => {
+                comparison.give_rings(&found, list);
+                slots
+            }
+            None => comparison.newcomers(loaded.is_none(), list),
+        };
     }
 
     pub fn finish(self, comparison: &Comparison) -> FeedRows {
@@ -92,7 +117,7 @@ impl Draft {
 impl FeedRows {
     pub fn new(comparison: &Comparison, listed_one_in: u64) -> Self {
         let mut draft = Draft::new(comparison, listed_one_in);
-        draft.list_newcomers(comparison);
+        draft.list_newcomers(comparison, None);
         draft.finish(comparison)
     }
 

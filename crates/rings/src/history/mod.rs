@@ -7,13 +7,14 @@
 //! |---|---|
 //! | What is remembered of slots, trees and verdicts | `facts` |
 //! | How an epoch is recorded, and then sealed and kept | `journal`, `sealing`, `sealed`, `archive`, `table` |
-//! | Which accounts an epoch has given another ring | `comparison`, `trees`, `feed` |
+//! | Which accounts an epoch has given another ring | `comparison`, `chains`, `trees`, `feed` |
 //! | One worker as of an epoch | `past`, `past_links`, `past_rings`, `keys` |
 //! | What workers are asked, and how their answers are put together | `answers`, and the other files |
 
 pub mod answers;
 mod archive;
 pub mod census;
+mod chains;
 pub mod comparison;
 mod facts;
 mod feed;
