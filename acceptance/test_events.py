@@ -272,15 +272,3 @@ def test_a_bucket_is_read_as_a_folder_is(tmp_path: Path, s3: pyarrow.fs.S3FileSy
         node.refuse("no such file", "s3://bucket/absent")
         node.refuse("NoSuchBucket", "s3://absent/")
         assert node.rows() == [(1, 2, 8999)]
-
-
-@pytest.mark.parametrize(
-    "mapping", [{"link": "customer:c=device:dd"}, {"link": "customer:c=device:d", "where": "dd = 1"}]
-)
-def test_a_misspelt_field_of_json_is_refused_unless_it_is_said_to_be_rare(
-    node: Loader, mapping: dict[str, str]
-) -> None:
-    events = [{"c": 1, "d": 2}]
-    with pytest.raises(tidewater.Refused, match=r"`dd`.*may_lack"):
-        node.client.send(events, events=tidewater.Events(**mapping))
-    assert node.client.send(events, events=tidewater.Events(**mapping, may_lack="dd")).counts["sightings"] == 0

@@ -30,22 +30,18 @@ class Events:
     where: str | None = None
     null: str | Sequence[str] = ()
     time_unit: str | None = None
-    #: Fields that are spelt right, though all the dicts of a batch may lack them.
-    may_lack: str | Sequence[str] = ()
 
 
 def encode_events(rows: Any, events: Events, ignore: Collection[str], allow_ids: Collection[str]) -> Content:
     """A batch of dicts or of a table. Of a column that the mapping does not name, it has only what a node judges."""
-    links, nulls, rare = (
-        [it] if isinstance(it, str) else list(it) for it in (events.link, events.null, events.may_lack)
-    )
+    links, nulls = ([it] if isinstance(it, str) else list(it) for it in (events.link, events.null))
     if not links:
         raise Refused("events need a `link`, to say which of their ids are linked")
     duration = events.duration
     if isinstance(duration, timedelta):
         duration = f"{duration // timedelta(milliseconds=1)}ms"
     single = {"time": events.time, "time_unit": events.time_unit, "for": duration, "where": events.where}
-    lists = {"link": links, "null": nulls, "may_lack": rare, "allow_id": sorted(allow_ids), "ignore": sorted(ignore)}
+    lists = {"link": links, "null": nulls, "allow_id": sorted(allow_ids), "ignore": sorted(ignore)}
     query = urlencode({**lists, **{name: it for name, it in single.items() if it is not None}}, doseq=True)
     mapping = "\n".join([*links, events.time or "", events.where or ""])
 

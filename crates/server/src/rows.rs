@@ -169,7 +169,7 @@ impl Input {
         let Some(mapping) = mapping else { return (self.parse)(format, body, reading) };
         self.check_mapping(mapping)?;
         let mut sink = Mapped::new(self.encode, mapping, reading);
-        read(format, body, &mut sink, mapping.needed().collect()).map(|()| sink.finish())
+        read(format, body, &mut sink, mapping.first_ids().collect()).map(|()| sink.finish())
     }
 }
 

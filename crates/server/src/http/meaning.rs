@@ -39,9 +39,6 @@ pub(super) struct MeaningParameters {
     /// How events write a missing value, besides as an empty cell.
     #[param(required = false)]
     null: Vec<String>,
-    /// A field that is spelt right, though no event of a batch in JSON may have it.
-    #[param(required = false)]
-    may_lack: Vec<String>,
 }
 
 impl<S: Sync> FromRequestParts<S> for Meaning {
@@ -59,7 +56,6 @@ impl<S: Sync> FromRequestParts<S> for Meaning {
                 "allow_id" => given.allow_id.push(value.into()),
                 "link" => given.link.push(value.into()),
                 "null" => given.null.push(value.into()),
-                "may_lack" => given.may_lack.push(value.into()),
                 "time" => once(&mut given.time)?,
                 "time_unit" => once(&mut given.time_unit)?,
                 "for" => once(&mut given.duration)?,
@@ -76,11 +72,9 @@ impl<S: Sync> FromRequestParts<S> for Meaning {
             duration,
             condition,
             null,
-            may_lack,
         } = given;
         let rules = EventRules { links: link, time, time_unit, duration, condition, nulls: null };
         let mapping = (rules != EventRules::default()).then(|| Mapping::new(&rules)).transpose()?;
-        let mapping = mapping.map(|it| it.with_rare(may_lack));
         Ok(Self { vouched: Vouched { columns: ignore, ids: allow_id }, mapping })
     }
 }

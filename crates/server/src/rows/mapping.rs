@@ -50,8 +50,6 @@ pub struct Mapping {
     lapse: Option<Lapse>,
     condition: Option<Condition>,
     nulls: Vec<String>,
-    /// The fields that a whole batch may lack.
-    rare: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -140,15 +138,7 @@ impl Mapping {
         let condition = rules.condition.as_deref().map(|it| sql::parse(it, &mut field)).transpose();
         let condition =
             condition.map_err(|it| Malformed::new(format!("`--where` is not valid: {it}")))?;
-        Ok(Self {
-            fields,
-            ids,
-            pairs,
-            lapse,
-            condition,
-            nulls: rules.nulls.clone(),
-            rare: Vec::new(),
-        })
+        Ok(Self { fields, ids, pairs, lapse, condition, nulls: rules.nulls.clone() })
     }
 
     /// The fields that it reads. A dot leads into a nested one.
@@ -156,15 +146,9 @@ impl Mapping {
         &self.fields
     }
 
-    /// The user's word that these fields are spelt right, though a whole batch may lack them.
-    pub(crate) fn with_rare(self, rare: Vec<String>) -> Self {
-        Self { rare, ..self }
-    }
-
-    /// The places of the fields that some event of a batch must have, since a misspelt one would pass for a null.
-    pub(crate) fn needed(&self) -> impl Iterator<Item = usize> {
-        let is_rare = |field: &str| self.rare.iter().any(|it| it.eq_ignore_ascii_case(field));
-        (0..self.fields.len()).filter(move |&it| !is_rare(&self.fields[it]))
+    /// The places among those of the first id of each link.
+    pub fn first_ids(&self) -> impl Iterator<Item = usize> {
+        self.pairs.iter().map(|[first, _]| self.ids[*first].field)
     }
 
     /// The kinds that it gives ids.

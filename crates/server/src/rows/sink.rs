@@ -144,10 +144,9 @@ pub(super) fn read_json(
         }
     }
     match needed.first().filter(|_| has_rows) {
-        Some(&field) => Err(Malformed::new(format!(
-            "no line has the field `{}`, even as a null; correct it, or if it is only rare, name it in `may_lack`",
-            names[field]
-        ))),
+        Some(&field) => {
+            Err(Malformed::new(format!("no line has the field `{}`, even as a null", names[field])))
+        }
         None => Ok(()),
     }
 }
