@@ -99,14 +99,26 @@ fewer bytes, but most text columns must be [judged](meaning.md) anyway.
 
 ## The dry run's memory
 
-The estimate is 400 bytes for each pair, and 310 for each id besides its own. Those come from the first two loads below,
-each run once on a node that took 80 MiB when empty. The third is a check.
+The estimate was 400 bytes for each pair, and 310 for each id besides its own. Those came from the first two loads
+below, each run once on a node that took 80 MiB when empty. The third is a check.
 
 | Load | Pairs | Ids | Estimated | Taken at its end |
 |---|--:|--:|--:|--:|
 | Dense | 2.0M | 40,000 | 780 MiB | 770 MiB |
 | Sparse | 1.0M | 2.0M | 1,050 MiB | 1,050 MiB |
 | The payments | 2.4M | 1.9M | 1,520 MiB | 1,560 MiB |
+
+With ghosts those prices were up to 15% too low, so they are now 440 and 380. Each load below ran once, on one node with
+8 workers, and the 110 MiB of the empty node are left out. The estimate is up to 44% too high if most ids are in large
+rings. A sample of pairs cannot tell that, and to err on that side is the safer.
+
+| Load | Pairs | Ids | Old estimate, MiB | New estimate | Taken at its end |
+|---|--:|--:|--:|--:|--:|
+| Dense | 2.0M | 40,000 | 771 | 850 | 851 |
+| Sparse | 1.0M | 2.0M | 1,005 | 1,177 | 1,180 |
+| Households of up to six | 1.5M | 1.7M | 1,093 | 1,265 | 1,219 |
+| Random, with busy devices | 2.4M | 1.8M | 1,485 | 1,700 | 1,225 |
+| 14,000 merchants | 2.0M | 2.0M | 1,384 | 1,592 | 1,109 |
 
 The payments could have needed 3.7 GiB after a failure, and input stops at three quarters of the budget. So the advice
 is a budget of three times the estimate.

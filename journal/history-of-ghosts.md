@@ -92,6 +92,27 @@ This is a fresh seed, 77031, at the same scale. Each cell is the worse of two ru
 - **The list of hubs falls back** on adding up every split account if over two million could be listed, as in a large
   graph with even degrees. We have not timed that.
 
+### Winning them back
+
+The load and seed are the same, with 8 workers on a busy machine. Each cell is the worse of two runs beside the other.
+
+| Read, in ms | Latest epoch, before | After | 20 epochs back, before | After |
+|---|--:|--:|--:|--:|
+| Members of a ring under 4,096 | 0.5 | 0.7 | 29 | **3.3** |
+| Links of a small ring | 0.2 | 0.2 | 10 | **1.9** |
+| An account's links | 0.04 | 0.05 | 1.8 | **0.6** |
+| The census | 67 | **36** | 812 | **75** |
+| The export of rings | 269 | 223 | 537 | 445 |
+| The export of links | 593 | 618 | 1,400 | 1,600 |
+
+- **Each journal has the number of live links,** so the census reads only trees. It is still two to six times as slow as
+  with segments, whose journals had the largest ring.
+- **The first read of a log of links sorts an index of it.** We first counted that as history, and a test showed that a
+  late load then pushed older epochs out. Now only the last 32 logs have one, if they are short.
+- **A chain that no later journal names is followed in the present,** with no sort.
+- **The exports are still slow.** An account's ring is a cache miss away, in its tree, where a segment had it at hand.
+  A cache of recent trees gained nothing that we could measure, and nor did a radix sort of the far ends.
+
 ## Wrong guesses
 
 - We counted two or three slots a change. Moves and ghosts make it four to six.

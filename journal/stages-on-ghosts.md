@@ -85,7 +85,7 @@ at the close and by 3.3 at its peak. Here, 8M new pairs had a forecast of 163 by
 |---|--:|--:|
 | A new account in epoch 0, or later | 0 | 80, or 180 |
 | On top, if it is linked to an old one | 600 to 1,300 | 250 |
-| [A first load's link to a blindly placed account](bugs/a-first-load-of-many-merchants-outgrows-the-forecast.md) | 0 | 400 |
+| [A first load's link to a blindly placed account](bugs/a-first-load-of-many-merchants-outgrows-the-forecast.md) | 0 | 400, until there were no such links |
 | An old ring that is joined to another | 750 | 300 |
 | A released link, and its account | 300, and 700 to 1,400 | 150, and 450 |
 | A cut link | 170 | 200 |

@@ -18,10 +18,10 @@ const SAMPLED: usize = 1 << 16;
 const SHOWN: usize = 5;
 /// An id is a likely placeholder if it has this many partners, and so many of those are in the sample.
 const HUB: (u64, u64) = (100, 4);
-/// What one replica of the rings job uses for each linked pair, and for each text id besides its own bytes.
-/// journal/events.md has the measurements.
-const PAIR_BYTES: u64 = 400;
-const ID_BYTES: u64 = 310;
+/// What one replica of the rings job uses for each linked pair, and for each text id besides its own bytes. An id in a
+/// large ring takes less. journal/events.md has the measurements.
+const PAIR_BYTES: u64 = 440;
+const ID_BYTES: u64 = 380;
 
 pub struct Survey {
     /// Sightings count only if they last beyond this.
