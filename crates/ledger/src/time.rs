@@ -130,7 +130,8 @@ impl Timestamp {
 /// Reads RFC 3339 with a `T` or a space. The zone may lack its colon or minutes, and with none the time is in UTC.
 fn parse(text: &str) -> Option<DateTime<FixedOffset>> {
     let with = |ending| DateTime::parse_from_rfc3339(&[text, ending].concat()).ok();
-    ["", "Z", ":00"].into_iter().find_map(with).or_else(|| {
+    let completed = || ["Z", ":00"].into_iter().find_map(with);
+    DateTime::parse_from_rfc3339(text).ok().or_else(completed).or_else(|| {
         let (start, minutes) = text.split_at_checked(text.len().checked_sub(2)?)?;
         DateTime::parse_from_rfc3339(&format!("{start}:{minutes}")).ok()
     })

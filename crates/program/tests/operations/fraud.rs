@@ -204,6 +204,22 @@ fn text_ids_move_to_a_new_cluster_only_as_they_are() {
 }
 
 #[test]
+fn a_look_up_tells_apart_two_ids_that_want_one_code() {
+    let (first, second) = (":c990f7f79cb4c22", ":c2b96592581a7c0");
+    let cluster = Cluster::start("--ids text");
+    let sizes = |ids: String| {
+        let rows = cluster.rows(&format!("lookup {ids}"));
+        Vec::from_iter(rows[1..].iter().map(|it| it.split(',').nth(2).unwrap().to_owned()))
+    };
+    load(&cluster, "links", &format!("from,to\n{first},a\n"), "");
+    assert_eq!(sizes(format!("{first} {second}")), ["2", "1"]);
+    load(&cluster, "links", &format!("from,to\n{second},b\nb,c\n"), "");
+    assert_eq!(sizes(format!("{second} a {first}")), ["3", "2", "2"]);
+    let (status, alone) = cluster.get(&format!("/v1/accounts/-?id={second}"));
+    assert_eq!((status, &alone["size"]), (200, &json!(3)));
+}
+
+#[test]
 fn a_pipe_with_one_column_of_text_is_given_advice_that_works() {
     let cluster = Cluster::start("--ids text");
     let load = |csv: &str, flags: &str| {

@@ -57,8 +57,8 @@ impl Vouched {
             return None;
         }
         // Whoever puts a kind before each id puts it before a missing one too.
-        let last = id.rsplit_once(':').filter(|it| !it.1.is_empty());
-        let value = last.or_else(|| id.split_once(':')).map_or(id, |(_, value)| value);
+        let last = memchr::memrchr(b':', id.as_bytes()).filter(|at| at + 1 < id.len());
+        let value = last.or_else(|| id.find(':')).map_or(id, |at| &id[at + 1..]);
         let fault = match value.as_bytes().trim_ascii() {
             text if is_missing(text) => {
                 "is how tools write that there is none; leave such rows out"
