@@ -1,6 +1,7 @@
 //! What each kind of work takes.
 //!
-//! The prices are peaks of the whole process. `journal/stages-on-ghosts.md` has the measurements.
+//! The prices are peaks of the whole process. `journal/stages-on-ghosts.md` has the measurements, and
+//! `tests/fraud/measured.rs` holds the prices to them.
 
 /// Bytes for a link that is cut, and for one that is released. Its keeper has [`KEPT_LINK`] of them.
 const CUT_LINK: u64 = 200;
@@ -31,7 +32,7 @@ const ATTACHED_ACCOUNT: u64 = 250;
 /// For a new text id: its code, and the account that it then becomes.
 const NAMED_ACCOUNT: u64 = 200;
 /// For a text id that a lapse leaves unused.
-const UNUSED_ID: u64 = 175;
+const UNUSED_ID: u64 = 230;
 /// For each account, when the first limit is set.
 const COUNTED_ACCOUNT: u64 = 40;
 /// For a row that a stage handles, beyond what it takes before the close.

@@ -7,6 +7,7 @@ mod histories;
 mod keyed;
 mod keyed_model;
 mod lapses;
+mod measured;
 mod model;
 mod paths;
 mod reserves;

@@ -19,7 +19,7 @@ pub fn after(feed: impl FnOnce(&mut TestCluster)) -> TestCluster {
     with_ids(Ids::Numbers, feed)
 }
 
-fn with_ids(ids: Ids, feed: impl FnOnce(&mut TestCluster)) -> TestCluster {
+pub fn with_ids(ids: Ids, feed: impl FnOnce(&mut TestCluster)) -> TestCluster {
     let job = move |scope: &Scope| dataflow(scope, &ids, Limits::default());
     let mut run = TestCluster::new(job, 1, 1, 0).unwrap();
     feed(&mut run);
@@ -344,7 +344,7 @@ fn pairs(delta: i8) -> Vec<(u64, u64, i8)> {
 }
 
 /// What is reserved once these rows of `links` have gone as far as they can before the close.
-fn reserved_once_fed<T: Record>(mut run: TestCluster, rows: &[T]) -> u64 {
+pub fn reserved_once_fed<T: Record>(mut run: TestCluster, rows: &[T]) -> u64 {
     run.feed(LINKS, rows);
     run.cut_off();
     reserved(&run, LINKS, rows)
