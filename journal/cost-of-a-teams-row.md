@@ -49,7 +49,8 @@ together.
 
 ## Where the bytes go
 
-Live allocations were sampled, before the changes. Cells are bytes for each link.
+Live allocations were sampled, before the changes. That misses the rings' large columns, which are mapped, and whose
+vertices alone take over 40 bytes a link. Cells are bytes for each link.
 
 | | In the steady state | At the first load's peak |
 |---|--:|--:|
@@ -57,21 +58,21 @@ Live allocations were sampled, before the changes. Cells are bytes for each link
 | Text ids | 32 | 23 |
 | Degrees and kinds | 34 | 19 |
 | The hash indexes of those and of the directory | 47 | 38 |
-| The rings' slots and directory, without their columns | 55 | 50 |
+| The rings' slots and directory | 55 | 50 |
 | New ids that wait for the close | | 142 |
 | Parts | 3 | 79 |
 | History, undo logs, checkpoints and messages | 97 | 91 |
-| **Live** | **308** | **478** |
+| **Live, without those columns** | **308** | **478** |
 | Resident | 880 | |
 
-So most of the 880 is memory that the first load has freed, which [a node keeps](node-memory.md) while it has plenty.
-The aim of 150 is out of reach while an account has an entry in each of three tables besides its vertex.
+So over half of the 880 is memory that the first load has freed, which [a node keeps](node-memory.md) while it has
+plenty. The aim of 150 is out of reach while an account has an entry in each of three tables besides its vertex.
 
 ## What changed
 
 | Change | Gain |
 |---|---|
-| **A new id enters the register at once.** Its entry says in which epoch it began. After a contest, the new ids of that neighbourhood leave and enter again in order. This replaces a second table with a string for each id, and takes the entering out of the time after the close. | The first load's peak fell from 3.13 to 3.30 GB to 2.68 to 2.91, on three seeds. |
+| **A new id enters the register at once.** Its entry says in which epoch it began. After a contest, the new ids of that neighbourhood leave and enter again in order. This replaces a second table with a string for each id, and takes the entering out of the time after the close. | The node's peak, which the first load sets, fell by 8, 12 and 16% on three seeds. |
 | **Rows go to their registrars in parcels,** and are read in place. Rows of one event hash and find their first id once. | With the change above, a backfill took 40.5 s of CPU in place of 42.0. Its peak did not change. |
 | **One question gives a ring's flags, kinds and muting.** An id that the request gave is not read back from its page. Codes are checked beside the last round, and not before the first. | 4.8, 4.6 and 5.1 ms for a look-up, in place of 4.7, 5.3 and 5.8. |
 | Lapses and counts of cut links are fetched 64 at a time, and a table's log is written once for each batch. | Finding a key fell from 2.8% of the profile to 1.6. |

@@ -11,16 +11,13 @@ use tidewater::{Epoch, Timestamp};
 
 use crate::code::neighbourhood;
 use crate::inputs::Fact;
-use crate::parcel::{put, take};
+use crate::parcel::{Named, put, take};
 use crate::register::{Age, Register};
 use crate::tenures::Place;
 
 /// Lists are kept in pieces of about these sizes, so that none is copied as it grows.
 const IDS_TO_A_PIECE: usize = 1024;
 const COPIED_BYTES_TO_A_PIECE: usize = if cfg!(debug_assertions) { 64 } else { 16 << 10 };
-
-/// A code, and whether it may be provisional.
-pub type Named = (u64, bool);
 
 /// By provisional code, the final one.
 pub type Recoding = BTreeMap<u64, u64>;

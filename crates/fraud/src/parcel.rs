@@ -7,13 +7,15 @@ use tidewater::{Router, WorkerId};
 
 use crate::code::registrar;
 use crate::inputs::Says;
-use crate::newcomers::Named;
 
 /// A parcel ends once it has so many bytes. Tests take few, so that they have many.
 const FULL_BYTES: usize = if cfg!(debug_assertions) { 256 } else { 60 << 10 };
 /// About what a row of two UUIDs takes.
 const USUAL_ROW_BYTES: usize = 112;
 const PACKED_HERE: &str = "a worker of this build packed it";
+
+/// A code, and whether it may be provisional.
+pub type Named = (u64, bool);
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Parcel {

@@ -17,6 +17,9 @@ const STANDINGS: &str = "standings";
 /// An account's ring, and why the account is muted, if it is.
 pub type Standing = (Counts, Option<Muted>);
 
+/// By ring, its size and flags, and its kinds if ids have any.
+pub type CountTables = (Dated<u64, (u64, u64)>, Option<Dated<u64, KindCounts>>);
+
 /// What a ring's keeper has of it.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 struct Stored {
@@ -78,7 +81,7 @@ impl SubAssign<&Self> for Counts {
 /// Has a worker answer [`standings_of`]. Each question costs a node far more than reading a few tables does.
 pub fn register(
     scope: &Scope,
-    (flagged, kinds): (Dated<u64, (u64, u64)>, Option<Dated<u64, KindCounts>>),
+    (flagged, kinds): CountTables,
     [muted, ignored]: [Dated<u64, ()>; 2],
 ) {
     scope.answer_by_key(STANDINGS, move |epoch, rings: Vec<u64>| {

@@ -17,6 +17,7 @@ use crate::inputs::{Fact, Says, remove_each, take_withdrawn};
 use crate::names::Registrar;
 use crate::packing::packing;
 use crate::reserve::SharedExposure;
+use crate::standing::CountTables;
 use crate::tables::{FLAGGED, FLAGGED_RINGS, KINDS, KindCounts};
 
 pub struct Watch {
@@ -68,8 +69,7 @@ impl Watch {
         }
     }
 
-    /// By ring, its flags and its kinds.
-    pub fn counts(&self) -> (Dated<u64, (u64, u64)>, Option<Dated<u64, KindCounts>>) {
+    pub fn counts(&self) -> CountTables {
         (self.flagged_rings.clone(), self.kinds.as_ref().map(|it| it.table.clone()))
     }
 
