@@ -7,7 +7,8 @@ use tidewater_dataflow::Epoch;
 
 use crate::forest::Tier;
 use crate::history::Journal;
-use crate::history::comparison::{Comparison, Outcome, Stayers, alias_of};
+use crate::history::chains::Outcome;
+use crate::history::comparison::{Comparison, Stayers, alias_of};
 use crate::history::trees::{each_stayer, lower_trees, trees_in_giants};
 use crate::ids::{PartId, Slot};
 use crate::look_up::Ring;

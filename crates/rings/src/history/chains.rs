@@ -1,9 +1,49 @@
 //! Follows chains of nodes to their rings, as they were when the epoch began and as they are now.
 
-use super::comparison::{Comparison, Found, Newcomer, Outcome, TOGETHER, lower};
 use super::facts::{Kind, Next, Node};
 use crate::change::mix;
 use crate::fetch::prefetch;
+use crate::ids::Slot;
+use crate::look_up::Ring;
+use crate::map::Map;
+use crate::shard::Shard;
+
+/// So many slots or nodes are fetched together.
+pub(super) const TOGETHER: usize = 128;
+
+/// A ring as the epoch has left it.
+#[derive(Clone, Copy)]
+pub struct Outcome {
+    pub ring: Ring,
+    pub alias: Option<u32>,
+    /// If it is a giant, the old giant whose accounts it takes over.
+    pub(super) continues: Option<u64>,
+}
+
+impl Outcome {
+    fn alone(id: u64) -> Self {
+        Self { ring: Ring { id, size: 1 }, alias: None, continues: None }
+    }
+}
+
+/// What can be known of a newcomer before the verdicts are in.
+#[derive(Clone, Copy)]
+pub(super) struct Found {
+    pub slot: Slot,
+    pub account: u64,
+    pub tree: u32,
+    pub old: Option<Ring>,
+}
+
+pub struct Newcomer {
+    /// 0 if it has moved here and lost its links on the way.
+    pub slot: Slot,
+    pub account: u64,
+    pub tree: u32,
+    /// Without one, it was alone.
+    pub old: Option<Ring>,
+    pub new: Outcome,
+}
 
 /// Where the nodes that have changed led, in a table whose entries can be fetched ahead. It has unused ones, of node 0.
 pub(super) struct OldNodes(Vec<(Node, [u32; 4])>);
@@ -49,8 +89,11 @@ impl OldNodes {
 }
 
 /// Follows many chains side by side, so that their cache misses overlap.
-pub(super) struct Chains<'c, 'a, 's> {
-    comparison: &'c Comparison<'a, 's>,
+pub(super) struct Chains<'a, 's> {
+    shard: &'a Shard<'s>,
+    old_nodes: &'a OldNodes,
+    /// By alias, the old giant that it continues, if the top has told of it.
+    continues: &'a Map<u32, Option<u64>>,
     /// Each is `[before, now]`. Nothing is said to continue a ring of before.
     ends: Vec<[Option<Outcome>; 2]>,
     /// Where the unfinished ones are, after their places among all those ends.
@@ -59,9 +102,13 @@ pub(super) struct Chains<'c, 'a, 's> {
     giant: Option<Outcome>,
 }
 
-impl<'c, 'a, 's> Chains<'c, 'a, 's> {
-    pub fn new(comparison: &'c Comparison<'a, 's>) -> Self {
-        Self { comparison, ends: Vec::new(), unfinished: Vec::new(), giant: None }
+impl<'a, 's> Chains<'a, 's> {
+    pub fn new(
+        shard: &'a Shard<'s>,
+        old_nodes: &'a OldNodes,
+        continues: &'a Map<u32, Option<u64>>,
+    ) -> Self {
+        Self { shard, old_nodes, continues, ends: Vec::new(), unfinished: Vec::new(), giant: None }
     }
 
     pub fn give_rings(&mut self, found: &[Found], each: &mut impl FnMut(Newcomer)) {
@@ -80,8 +127,7 @@ impl<'c, 'a, 's> Chains<'c, 'a, 's> {
         &mut self,
         pairs: impl Iterator<Item = [Option<Node>; 2]>,
     ) -> &[[Option<Outcome>; 2]] {
-        let Self { comparison, ends, unfinished, giant } = self;
-        let shard = comparison.shard;
+        let Self { shard, old_nodes, continues, ends, unfinished, giant } = self;
         ends.clear();
         for [before, now] in pairs {
             unfinished.extend(before.map(|it| (2 * ends.len(), it)));
@@ -91,7 +137,7 @@ impl<'c, 'a, 's> Chains<'c, 'a, 's> {
         while !unfinished.is_empty() {
             unfinished.iter().for_each(|it| it.1.prefetch(shard));
             let before = unfinished.iter().filter(|it| it.0 % 2 == 0);
-            before.for_each(|it| comparison.changes.old_nodes.prefetch(it.1));
+            before.for_each(|it| old_nodes.prefetch(it.1));
             unfinished.retain_mut(|&mut (place, ref mut node)| {
                 let (end, is_now) = (&mut ends.as_flattened_mut()[place], place % 2 == 1);
                 let alias = (node.kind() == Kind::Alias).then(|| node.index());
@@ -99,7 +145,7 @@ impl<'c, 'a, 's> Chains<'c, 'a, 's> {
                     *end = *giant;
                     return false;
                 }
-                let noted = if is_now { None } else { comparison.changes.old_nodes.get(*node) };
+                let noted = if is_now { None } else { old_nodes.get(*node) };
                 match noted.unwrap_or_else(|| Next::now(shard, *node)) {
                     Next::Nothing => {}
                     Next::Node(next) => {
@@ -109,7 +155,7 @@ impl<'c, 'a, 's> Chains<'c, 'a, 's> {
                     Next::Ring(ring) => {
                         *end = Some(Outcome { ring, alias, continues: None });
                         if let Some(it) = alias.filter(|_| is_now) {
-                            let told = comparison.changes.continues.get(&it).copied();
+                            let told = continues.get(&it).copied();
                             let continues = told.unwrap_or(Some(ring.id));
                             *giant = Some(Outcome { ring, alias, continues });
                             *end = *giant;
@@ -121,4 +167,8 @@ impl<'c, 'a, 's> Chains<'c, 'a, 's> {
         }
         ends
     }
+}
+
+pub(super) fn lower(tree: u32) -> Option<Node> {
+    (tree != 0).then(|| Node::new(Kind::Tree, tree))
 }

@@ -8,7 +8,7 @@
 use fixedbitset::FixedBitSet;
 use tidewater_dataflow::Epoch;
 
-use super::chains::{Chains, OldNodes};
+use super::chains::{Chains, Found, Newcomer, OldNodes, Outcome, TOGETHER, lower};
 use super::facts::{Kind, Member, Next, Node};
 use super::journal::Journal;
 use super::keys::in_order;
@@ -20,44 +20,8 @@ use crate::look_up::Ring;
 use crate::map::Map;
 use crate::shard::Shard;
 
-/// So many slots or nodes are fetched together.
-pub(super) const TOGETHER: usize = 128;
 /// So many added slots are read at a time.
 const NEW_AT_A_TIME: u32 = 1 << 12;
-
-/// A ring as the epoch has left it.
-#[derive(Clone, Copy)]
-pub struct Outcome {
-    pub ring: Ring,
-    pub alias: Option<u32>,
-    /// If it is a giant, the old giant whose accounts it takes over.
-    pub(super) continues: Option<u64>,
-}
-
-impl Outcome {
-    pub(super) fn alone(id: u64) -> Self {
-        Self { ring: Ring { id, size: 1 }, alias: None, continues: None }
-    }
-}
-
-/// What can be known of a newcomer before the verdicts are in.
-#[derive(Clone, Copy)]
-pub(super) struct Found {
-    pub slot: Slot,
-    pub account: u64,
-    pub tree: u32,
-    pub old: Option<Ring>,
-}
-
-pub struct Newcomer {
-    /// 0 if it has moved here and lost its links on the way.
-    pub slot: Slot,
-    pub account: u64,
-    pub tree: u32,
-    /// Without one, it was alone.
-    pub old: Option<Ring>,
-    pub new: Outcome,
-}
 
 /// The stayers of a tree or of an alias, if it has any.
 #[derive(Clone, Copy)]
@@ -82,8 +46,8 @@ pub(super) struct Changes {
     pub slots: Vec<ChangedSlot>,
     /// The nodes that have changed, in ascending order, with where they led.
     pub nodes: Vec<(Node, Next)>,
-    pub old_nodes: OldNodes,
-    pub continues: Map<u32, Option<u64>>,
+    old_nodes: OldNodes,
+    continues: Map<u32, Option<u64>>,
 }
 
 /// The old slots that have changed, in ascending order. Verdicts change none.
@@ -129,6 +93,10 @@ impl<'a, 's> Comparison<'a, 's> {
         Self { shard, journal, changes: Changes { slots, nodes, old_nodes, continues } }
     }
 
+    fn chains(&self) -> Chains<'_, 's> {
+        Chains::new(self.shard, &self.changes.old_nodes, &self.changes.continues)
+    }
+
     pub fn epoch(&self) -> Epoch {
         self.journal.epoch
     }
@@ -151,13 +119,13 @@ impl<'a, 's> Comparison<'a, 's> {
     /// Tells of each newcomer, and returns their slots. Unless it is to go `through_added` slots, it tells only of those
     /// in them that have come from another worker.
     pub fn newcomers(&self, through_added: bool, mut each: impl FnMut(Newcomer)) -> FixedBitSet {
-        let mut chains = Chains::new(self);
+        let mut chains = self.chains();
         self.find_newcomers(through_added, |found| chains.give_rings(found, &mut each))
     }
 
     /// Tells of each newcomer that has been [found](Self::find_newcomers).
     pub(super) fn give_rings(&self, found: &[Found], mut each: impl FnMut(Newcomer)) {
-        let mut chains = Chains::new(self);
+        let mut chains = self.chains();
         found.chunks(TOGETHER).for_each(|it| chains.give_rings(it, &mut each));
     }
 
@@ -169,7 +137,7 @@ impl<'a, 's> Comparison<'a, 's> {
     ) -> FixedBitSet {
         // The hash has a random seed.
         let mut arrivals = foldhash::HashMap::from_iter(self.journal.arrivals.iter().copied());
-        let (mut slots, mut chains) = (FixedBitSet::new(), Chains::new(self));
+        let (mut slots, mut chains) = (FixedBitSet::new(), self.chains());
         let (mut group, mut found) = (Vec::new(), Vec::new());
         let mut compare = |some: &[ChangedSlot]| {
             slots.grow(some.last().map_or(0, |it| it.0 as usize + 1));
@@ -219,7 +187,7 @@ impl<'a, 's> Comparison<'a, 's> {
 
     /// The old alias of each account that was in a giant here, and has left its tree or this worker.
     pub fn leavers(&self) -> impl Iterator<Item = u32> {
-        let mut chains = Chains::new(self);
+        let mut chains = self.chains();
         self.changes.slots.chunks(TOGETHER).flat_map(move |group| {
             let left = group.iter().filter(|it| !is_stayer(&it.1, &it.2));
             let ends = chains.follow(left.map(|it| [lower(it.1.tree), None]));
@@ -269,7 +237,7 @@ impl<'a, 's> Comparison<'a, 's> {
     fn changed(&self, nodes: Vec<Node>, is_wanted: impl Fn(&Stayers) -> bool) -> Vec<Stayers> {
         let mut nodes = in_order(nodes.iter().map(|it| it.0));
         nodes.dedup_by_key(|it| it.0);
-        let (mut found, mut chains) = (Vec::with_capacity(nodes.len()), Chains::new(self));
+        let (mut found, mut chains) = (Vec::with_capacity(nodes.len()), self.chains());
         for group in nodes.chunks(TOGETHER) {
             let ends = chains.follow(group.iter().map(|it| [Some(Node(it.0)); 2]));
             for (&(node, _), ends) in group.iter().zip(ends) {
@@ -285,10 +253,6 @@ impl<'a, 's> Comparison<'a, 's> {
 
 fn is_stayer(old: &Member, new: &Member) -> bool {
     old.is_at_home() && new.is_at_home() && (old.id, old.tree) == (new.id, new.tree)
-}
-
-pub(super) fn lower(tree: u32) -> Option<Node> {
-    (tree != 0).then(|| Node::new(Kind::Tree, tree))
 }
 
 /// The alias of a lower tree, if it is part of a giant.

@@ -5,7 +5,8 @@
 
 use fixedbitset::FixedBitSet;
 
-use super::comparison::{Comparison, Found, Newcomer, Stayers};
+use super::chains::{Found, Newcomer};
+use super::comparison::{Comparison, Stayers};
 use super::feed_rows::FeedRows;
 use super::table::Table;
 use super::trees::{each_stayer, lower_trees, trees_in_giants};

@@ -14,7 +14,7 @@
 pub mod answers;
 mod archive;
 pub mod census;
-mod chains;
+pub mod chains;
 pub mod comparison;
 mod facts;
 mod feed;
