@@ -94,7 +94,10 @@ impl Gathered {
         if self.0.len() <= usize::from(to) {
             self.0.resize_with(usize::from(to) + 1, Vec::new);
         }
-        self.0[usize::from(to)].push(news);
+        let gathered = &mut self.0[usize::from(to)];
+        // There are too many lists for the processor to fetch ahead in.
+        crate::fetch::prefetch(gathered, gathered.len() + 3);
+        gathered.push(news);
     }
 
     /// Sends them all, if they are `enough`.

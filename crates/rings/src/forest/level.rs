@@ -337,6 +337,10 @@ impl Level<'_> {
         1
     }
 
+    pub fn find_ids_ahead(&mut self) {
+        self.work.smallest.fill(&self.graph, &self.trees);
+    }
+
     pub fn search_small_trees(&mut self) {
         let mut members = std::mem::take(&mut self.work.members);
         self.walk_all(&self.work.stale, &mut members, |_| {});

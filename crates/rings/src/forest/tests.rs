@@ -195,3 +195,29 @@ fn a_large_tree_that_loses_its_root_keeps_its_number_and_is_not_placed_again() {
         }
     });
 }
+
+#[test]
+fn a_huge_tree_finds_its_next_smallest_ids_before_it_needs_them() {
+    let bounds = Bounds { small: 32, full: 1 << 20, giant: u64::MAX };
+    trial::run(1, (), move |scope| {
+        let saved = SavedForest::new(scope, "forest", bounds);
+        move |_: &mut (), epoch, _: &mut Rng, _| {
+            if epoch > 0 {
+                return;
+            }
+            let (forest, hub) = (&mut saved.lock(), 300);
+            (1..=hub).for_each(|id| _ = forest.push(Vertex::at_home(id.into())));
+            (1..hub).for_each(|it| _ = forest.add(it, hub, 1, &mut ()));
+            assert!(forest.repair(&mut { usize::MAX }, &mut ()));
+            for oldest in 1..200 {
+                (0..3).for_each(|_| forest.close_seams(1, 0, &mut ()));
+                forest.add(oldest, hub, -1, &mut ());
+                let mut budget = 1000;
+                assert!(forest.repair(&mut budget, &mut ()));
+                assert!(budget > 950, "the repair has searched the tree");
+                let tree = forest.tree(Tier::Lower, forest.graph().at(hub).tree);
+                assert_eq!(tree.least, u64::from(oldest) + 1);
+            }
+        }
+    });
+}

@@ -324,11 +324,13 @@ impl<'a> Forest<'a> {
         take(&mut self.level_mut(tier).work.moved)
     }
 
-    /// Looks at one in `sweep` of the trees with seams, and has the next repair merge some into a neighbour.
+    /// Looks at one in `sweep` of the trees with seams, and has the next repair merge some into a neighbour. Huge
+    /// trees also look ahead for their smallest ids.
     pub fn close_seams(&mut self, sweep: usize, epoch: u64, witness: &mut impl Witness) {
         if sweep == 0 || self.is_repairing() {
             return;
         }
+        self.lower.find_ids_ahead();
         let (lower, mut members) = (&mut self.lower, Vec::new());
         for &tree in
             self.upper.stands_for.iter().skip((epoch % sweep as u64) as usize).step_by(sweep)
