@@ -152,6 +152,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [converting-segments](converting-segments.md) | A frozen crate decodes the released blocks, and the job sends their links to the shards before the next epoch opens. |
 | [cost-of-a-change](cost-of-a-change.md) | Keep the huge pages, handle an open epoch's messages in instalments, and prefetch in bursts. |
 | [cost-of-a-teams-row](cost-of-a-teams-row.md) | New text ids enter the register as they arrive, and a look-up asks fewer questions. That saves a few percent, and every aim is still missed. At the target's own mix, look-ups cost far more than rows do. |
+| [cost-of-the-forest](cost-of-the-forest.md) | A large tree that loses its root now takes another, which removes the longest repairs. Fetching in bursts makes a middle about 15% cheaper and leaves the top as it was, so the aim of half is missed. No build profile gains anything. |
 | [cost-of-the-top](cost-of-the-top.md) | The top's thread costs about half of what the first port did, by many small steps. That misses the aim of 0.1 s an epoch by a factor of three or more, so one thread is not enough. |
 | [deputies](deputies.md) | Have 64 workers hold back one account's flood of changes, so that its owner handles only the first few. |
 | [fast-rings](fast-rings.md) | Keep small rings whole in one place, and large ones as ranked trees under a handle. |

@@ -7,13 +7,13 @@ gains anything.
 ## The problem
 
 On 128 machines a middle took 270 to 530 ms of an epoch, and the top 130 to 490. We profiled the job alone, in
-[a variant](../experiments/rings/cost-by-role.patch) of the example `measure` that has mimalloc and undo logs, and starts
-`perf` after a warm-up. Each sample went to the top, a middle or a shard by its stack. Figures
-are nanoseconds of CPU for each change of the input, over all workers of a role.
+[a variant](../experiments/rings/cost-by-role.patch) of the example `measure` that has mimalloc and undo logs, and
+starts `perf` after a warm-up. Each sample went to the top, a middle or a shard by its stack. Figures are nanoseconds of
+CPU for each change of the input, over all workers of a role.
 
-Most of the time is cache misses. On this machine a read that depends on the last takes 170 to 470 ns, and one of 32 that
-are fetched together takes 4 to 15. The job also runs about 18,600 instructions a change, and a fifth of those are in the
-forest and the graph.
+Most of the time is cache misses. On this machine a read that depends on the last takes 170 to 470 ns, and one of 32
+that are fetched together takes 4 to 15. The job also runs about 18,600 instructions a change, and a fifth of those are
+in the forest and the graph.
 
 A middle's repair was only a seventh of its time. Telling its labels their verdicts was nearly half, since it walked
 trees of two or three vertices one at a time.
@@ -24,9 +24,10 @@ We listed each repair that cut more than 1,500 vertices off one tree, on seed 58
 all of the largest, the root was left with five vertices or fewer.** A tree that grows by merges keeps the root of its
 first few vertices, so all the rest hangs from one or two links.
 
-An orphan can be a root as it is, since ranks rise below it. So [a repair now begins](../crates/rings/src/forest/roots.rs)
-by measuring the pieces of a large tree, up to 1,024 vertices each. If the root's is small and an orphan's is not, that
-orphan becomes the root, and the small piece is cut off. These are epochs 6 to 40, from one run of each.
+An orphan can be a root as it is, since ranks rise below it. So
+[a repair now begins](../crates/rings/src/forest/roots.rs) by measuring the pieces of a large tree, up to 1,024 vertices
+each. If the root's is small and an orphan's is not, that orphan becomes the root, and the small piece is cut off. These
+are epochs 6 to 40, from one run of each.
 
 | Cuts of over 1,500 vertices | Before | After |
 |---|--:|--:|
@@ -34,8 +35,8 @@ orphan becomes the root, and the small piece is cut off. These are epochs 6 to 4
 | How many in the middles | 53 | 8 |
 | How many at the top | 45 | 0 |
 
-At scale 1 the shards' would have been ten times as large, in one epoch of twenty. The mean CPU is the same within 3%.
-A cut that leaves the root over 1,024 vertices still costs all that it cuts off. We saw large ones only in the first four
+At scale 1 the shards' would have been ten times as large, in one epoch of twenty. The mean CPU is the same within 3%. A
+cut that leaves the root over 1,024 vertices still costs all that it cuts off. We saw large ones only in the first four
 epochs after a load.
 
 We tried to learn whether [heirs](../crates/rings/src/forest/heirs.rs) are still needed beside this. At scale 0.07 with
@@ -46,8 +47,8 @@ The next longest step was the scan of a whole shard for a tree's smallest id, on
 17432 had three in 45 epochs. A huge tree now looks for more when fewer than 16 are left, by a scan that is spread over
 16 epochs. That takes 6 ns a change on this seed.
 
-Some arrays with an entry for each slot were `Vec`s, which are copied when they double. They now grow as columns do. That
-was argued, and not measured.
+Some arrays with an entry for each slot were `Vec`s, which are copied when they double. They now grow as columns do.
+That was argued, and not measured.
 
 ## The constants
 
@@ -62,8 +63,8 @@ Each row is one pair of runs side by side, on a very busy machine, so a tenth is
 | The end of each list of verdicts is fetched ahead | From 16 to 11 in a middle |
 
 We then timed most of these on a quiet machine of 32 cores, three times each in turn, with eight runs at once. Cells are
-medians, before → after, with 20 workers and four middles. Only the first row kept undo logs. The shards' column includes
-a cheaper journal, which was not part of this work. The last four rows' digests were checked.
+medians, before → after, with 20 workers and four middles. Only the first row kept undo logs. The shards' column
+includes a cheaper journal, which was not part of this work. The last four rows' digests were checked.
 
 | Shape, seed and scale | The top | The middles | The shards | Peak MiB |
 |---|--:|--:|--:|--:|
@@ -98,11 +99,11 @@ never used takes 2 ms for each megabyte, against 0.04.
 ## What failed, and wrong guesses
 
 - **We expected the gains on the busy machine to hold on the quiet one.** A middle gained a quarter there, and 15% here.
-- **We suspected that the processor drops prefetches,** since time stayed at the first use of a fetched value. Real reads
-  in their place only moved the time into those reads: 554 against 573. Under load a line costs 30 to 40 ns however it is
-  asked for, so only fewer lines would help.
-- **We hoped for one large waste on the awkward shapes, and found none.** On `shuffle` the top places nine labels for each
-  change, and the middles send eleven new aliases. We only made each of those cheaper.
+- **We suspected that the processor drops prefetches,** since time stayed at the first use of a fetched value. Real
+  reads in their place only moved the time into those reads: 554 against 573. Under load a line costs 30 to 40 ns
+  however it is asked for, so only fewer lines would help.
+- **We hoped for one large waste on the awkward shapes, and found none.** On `shuffle` the top places nine labels for
+  each change, and the middles send eleven new aliases. We only made each of those cheaper.
 
-A label in a middle still lies in five arrays: its vertex, weight, port, ghost's label and alias. Together they would fill
-one cache line. We estimate that at 15% of a middle, and did not build it.
+A label in a middle still lies in five arrays: its vertex, weight, port, ghost's label and alias. Together they would
+fill one cache line. We estimate that at 15% of a middle, and did not build it.
