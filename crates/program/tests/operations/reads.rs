@@ -217,6 +217,7 @@ fn history_ends_where_its_bytes_do_unless_a_paged_read_holds_it() {
     assert_eq!(cluster.wait(pages.next(1)).unwrap().found, [Id(0)]);
     (60..120).for_each(announce);
     assert_eq!(cluster.get("/v1/hubs?epoch=58").0, 410);
+    assert_eq!(cluster.get("/v1/hubs?epoch=59").0, 200);
     let rest = cluster.wait(pages.next(5)).unwrap();
     assert_eq!((rest.epoch, rest.found), (59, vec![Id(1), Id(2)]));
 }
