@@ -26,7 +26,7 @@ use self::situation::Situation;
 use self::tenure::Tenure;
 use crate::announce::Announcer;
 use crate::arrangement::untold_zones;
-use crate::checkpoint::{Pace, Scheduler, Trimming, UnsavedWork};
+use crate::checkpoint::{Move, Pace, Scheduler, Trimming, UnsavedWork};
 use crate::context::{Context, Waiter};
 use crate::health::{FailureDetector, Monitor, Race, Stragglers};
 use crate::overlay::Neighbourhood;
@@ -124,8 +124,13 @@ impl Leader {
             straggler.as_ref().map(|it| it.node),
             failed.keys().copied().collect(),
         );
-        if let Some(replica) = self.scheduler.pinned_owner(cx, announcer, space, unsaved) {
-            survey.replicas[replica as usize].threshold = Threshold::NEVER;
+        if let Some((replica, how)) = self.scheduler.move_of_owner(cx, announcer, space, unsaved) {
+            let threshold = &mut survey.replicas[replica as usize].threshold;
+            match how {
+                Move::AtOnce => {}
+                Move::OncePrepared => threshold.is_pressing = false,
+                Move::Never => *threshold = Threshold::NEVER,
+            }
         }
         let poorly_linked = survey.poorly_linked();
         self.detector.note_unsound(&poorly_linked, cx.now);

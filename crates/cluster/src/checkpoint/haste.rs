@@ -18,3 +18,16 @@ pub(crate) fn queue_at(share_of_limit: f64) -> Option<Duration> {
     let part = (share_of_limit - PRESSED_FROM) / (HURRIED_FROM - PRESSED_FROM);
     (part > 0.0).then(|| SHORTEST_QUEUE + (LONGEST_QUEUE - SHORTEST_QUEUE).mul_f64(part.min(1.0)))
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_checkpoint_keeps_no_queue_while_little_is_unsaved_and_then_a_longer_one_up_to_a_bound() {
+        assert_eq!([0.0, PRESSED_FROM].map(queue_at), [None; 2]);
+        let queues = [0.2501, 0.4, 0.6, HURRIED_FROM].map(|share| queue_at(share).unwrap());
+        assert!(queues.is_sorted_by(|a, b| a < b) && queues[0] < SHORTEST_QUEUE * 11 / 10);
+        assert_eq!([HURRIED_FROM, 1.0, 9.0].map(queue_at), [Some(LONGEST_QUEUE); 3]);
+    }
+}

@@ -33,7 +33,7 @@ pub(crate) use self::recovery_cost::Pace;
 pub(crate) use self::replay_cuts::replay_cuts;
 pub(crate) use self::restorer::Restorer;
 pub(crate) use self::saver::Saver;
-pub(crate) use self::schedule::{Demand, Save, Scheduler};
+pub(crate) use self::schedule::{Demand, Move, Save, Scheduler};
 pub(crate) use self::space::DiskSpace;
 pub(crate) use self::standby::Standby;
 pub(crate) use self::survivors::Survivors;

@@ -8,6 +8,7 @@
 //! But a producer may not close that epoch
 //! until its input is in. So if input waits for the checkpoint, and no close comes, it is cut earlier.
 
+use std::cmp::Reverse;
 use std::time::Duration;
 
 use tidewater_ledger::{Cut, GenerationRecord};
@@ -34,6 +35,15 @@ const INPUT_OF_TIGHT_ROOM_ONE_IN: u64 = 64;
 pub(crate) enum Save {
     Full(Generation),
     Increment { generation: Generation, segments: u32 },
+}
+
+/// When the chain's owner may swap members.
+pub(crate) enum Move {
+    AtOnce,
+    /// There is time for its replay, and none for a restore. So its new members must fetch their workers ahead,
+    /// while it goes on saving. The others will roll back.
+    OncePrepared,
+    Never,
 }
 
 /// What the rest of the cluster wants of the next checkpoint.
@@ -63,6 +73,8 @@ pub(crate) struct Scheduler {
     unable_to_read: Vec<Generation>,
     /// Since when an increment has fitted, and a full save has had no chance.
     tight_since: Option<Duration>,
+    /// The first unsaved epoch, and whether the owner had time for a replay when it became that.
+    replay_at_seal: Option<(Epoch, bool)>,
 }
 
 impl Scheduler {
@@ -154,26 +166,38 @@ impl Scheduler {
                 .is_some_and(|it| self.increments.segments(cx, it).is_some())
     }
 
-    /// The replica that must not be moved by choice just now. It alone can extend the chain, and nothing is saved
-    /// until its successor has restored, replayed and saved an increment. By then the checkpoint would have been
-    /// given to another replica to save in full, or input would be waiting.
-    pub fn pinned_owner(
-        &self,
+    /// The replica that alone can extend the chain, and how it may be moved by choice just now. Nothing is saved
+    /// until its successor has restored, replayed and saved an increment. If that took long, the checkpoint would be
+    /// given to another replica to save in full, or input would wait.
+    pub fn move_of_owner(
+        &mut self,
         cx: &Context,
         announcer: &Announcer,
         space: &DiskSpace,
         unsaved: &UnsavedWork,
-    ) -> Option<u32> {
+    ) -> Option<(u32, Move)> {
         let view = cx.state().checkpoints();
         let has_no_heir = |owner: &&GenerationRecord| {
             let mut others = cx.generations().filter(|it| it.replica != owner.replica).peekable();
             others.peek().is_some() && !others.any(|it| view.can_extend(it.generation))
         };
         let owner = cx.generations().filter(|it| view.is_owner(it.generation)).find(has_no_heir)?;
-        let (recovery, room) = unsaved.recovery_and_room(cx, owner);
-        let is_back_in_time = recovery <= self.laggard.patience(cx, owner)
-            && recovery + self.increments.took() <= room;
-        (!is_back_in_time && self.prefers_increment(cx, announcer, space)).then_some(owner.replica)
+        let (restore, replay, room) = unsaved.recovery_and_room(cx, owner);
+        let is_in_time = |recovery| {
+            recovery <= self.laggard.patience(cx, owner)
+                && recovery + self.increments.took() <= room
+        };
+        let (first, can_restore) = (cx.state().first_epoch(), is_in_time(restore + replay));
+        // A prepared move is made just after a seal, so that is when its replay is judged.
+        if self.replay_at_seal.is_none_or(|it| it.0 != first) {
+            self.replay_at_seal = Some((first, is_in_time(replay)));
+        }
+        let how = match self.replay_at_seal {
+            _ if can_restore || !self.prefers_increment(cx, announcer, space) => Move::AtOnce,
+            Some((_, true)) if cx.config.checkpoints.keeps_undo => Move::OncePrepared,
+            _ => Move::Never,
+        };
+        Some((owner.replica, how))
     }
 
     /// The full save that waits for a close, if only an increment fits.
@@ -233,10 +257,11 @@ impl Scheduler {
             || space.has_only_the_reserve(cx)
             || space.waits_on_a_guess(cx, announcer);
         let slack = space.slack(cx, announcer);
+        // Of replicas that are restoring, the oldest goes first.
         let owner = cx
             .generations()
             .filter(|it| view.can_extend(it.generation))
-            .max_by_key(|it| announcer.unfinished_in(it));
+            .max_by_key(|it| (announcer.unfinished_in(it), Reverse(it.generation)));
         let segments =
             slack.filter(|_| !input_waits).and_then(|it| self.increments.segments(cx, it));
         let segments = segments.map(|it| if demand.is_to_be_short { 0 } else { it });

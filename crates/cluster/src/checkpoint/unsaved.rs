@@ -353,11 +353,11 @@ impl UnsavedWork {
         &self,
         cx: &Context,
         record: &GenerationRecord,
-    ) -> (Duration, Duration) {
+    ) -> (Duration, Duration, Duration) {
         let limit = self.cost.limit(cx, record);
         let work = limit.mul_f64(self.share_of_limit);
         let restore = restore_time(cx, record, self.cost.pace.and_then(|it| it.bytes_per_second));
-        (restore + work, limit.saturating_sub(work))
+        (restore, work, limit.saturating_sub(work))
     }
 
     /// Whether there is so much work since the checkpoint that another is due.

@@ -434,3 +434,37 @@ fn an_owner_that_is_losing_the_race_is_moved_only_once_that_costs_no_full_save_a
     assert!(only_increments(&mut world, 30, is_moved), "it has kept its slow member for good");
     only_increments(&mut world, 10, |_| false);
 }
+
+/// Three replicas of eight members, which leaves sixteen nodes without workers.
+fn with_many_spares() -> World {
+    with_cargo(40, |config| {
+        with_dear_epochs(config);
+        (config.replicas, config.workers) = (3, 16);
+    })
+}
+
+fn members_of_the_owner(world: &World) -> Vec<u32> {
+    let mut records = (0..3).flat_map(|replica| state(world).generation(replica));
+    let owner = records.find(|it| it.generation == sealed(world).cut().generation).unwrap();
+    owner.members.iter().map(|it| it.node.0).collect()
+}
+
+#[test]
+fn an_owner_with_no_time_for_a_restore_loses_its_slow_member_once_a_spare_has_fetched_its_workers()
+{
+    let mut world = with_many_spares();
+    let offers = (8..32).map(|sequence| (0, job::cargo(sequence))).collect();
+    assert!(world.submit_at_once(offers).iter().all(Result::is_ok));
+    steady_epochs(&mut world, 24);
+    // After a rest the members measure their links afresh. By those a restore would take over 15 s.
+    let owners = members_of_the_owner(&world);
+    owners.iter().for_each(|&node| world.cap_link(node, 1));
+    world.run_for(seconds(11));
+    only_increments(&mut world, 15, |_| false);
+    let slow = owners.into_iter().find(|&node| world.workers_of(node).contains(&0)).unwrap();
+    world.steal_from(slow, 35);
+    world.slow_down(slow, 200, 1);
+    assert!(only_increments(&mut world, 50, |world| !world.members(0).contains(&slow)));
+    let before = sealed(&world).cut();
+    assert!(only_increments(&mut world, 20, |world| sealed(world).cut() != before));
+}

@@ -117,6 +117,12 @@ impl Producers {
             if self.may_wait && !sim.world.is_serving(node) {
                 sim.wait("a taker to serve", |sim| sim.world.is_serving(node))?;
             }
+            // As real producers do, it votes to close an epoch only once that is open.
+            let is_open =
+                |sim: &Simulation| sim.world.node(node).ledger().state().open_epoch() >= epoch;
+            if self.awaits_all && !is_batch && !is_open(sim) {
+                sim.wait("the epoch to open", is_open)?;
+            }
             if let (Request::Batch(batch), Some(prices)) =
                 (&request, &mut sim.world.scenario.prices)
             {
