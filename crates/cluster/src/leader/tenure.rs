@@ -71,11 +71,12 @@ impl Tenure {
         Situation { cx, detector, .. }: Situation,
         poorly_linked: &BTreeSet<NodeId>,
     ) -> bool {
+        // Machines that keep stalling have long round trips in turn, so only a lasting slowness counts.
         // On slow disks, mending the first two takes longer, and so would electing another leader.
         let now = cx.now.saturating_sub(cx.ledger.backoff());
         now >= self.excused_at + cx.timings.opposition
             || now >= self.had_majority_at + detector.timeout()
-            || cx.now > self.was_near_at + cx.config.heartbeat_interval
+            || cx.now > self.was_near_at + cx.config.failure_timeout
             || poorly_linked.contains(&cx.node())
             || detector.is_leader_lossy(cx)
     }

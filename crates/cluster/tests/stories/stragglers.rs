@@ -189,3 +189,19 @@ fn frozen_workers_are_moved_though_their_node_has_under_three() {
     let announcement = world.node(leader).announcements().get(epoch);
     assert!(announcement.is_some(), "one node's frozen workers stalled the epoch");
 }
+
+#[test]
+fn a_leader_resigns_for_long_round_trips_only_if_they_last() {
+    let mut world = World::new(5, |_| {});
+    let leader = world.leader(0);
+    let term = |world: &World| world.node((leader + 1) % 5).ledger().term();
+    let first = term(&world);
+    world.slow_down(leader, 1, 97);
+    world.run_for(seconds(2));
+    world.slow_down(leader, 1, 1);
+    world.run_for(seconds(10));
+    assert_eq!(term(&world), first);
+    world.slow_down(leader, 1, 97);
+    world.run_for(seconds(10));
+    assert_ne!(world.leader((leader + 1) % 5), leader);
+}
