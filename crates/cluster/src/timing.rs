@@ -255,6 +255,10 @@ pub(crate) const MADE_UP_AT_MOST: Duration = seconds(4);
 pub(crate) const LONGEST_QUEUE: Duration = millis(750);
 /// The queue that an epoch can bear. Background work aims to end this long before it is in the way.
 pub(crate) const SHORTEST_QUEUE: Duration = millis(40);
+/// The least time that a delegate has to store a member's chunk. A burdened machine can take most of that.
+pub(crate) const WAIT_FOR_DELEGATE: Duration = millis(1500);
+/// For how long one that was late is then sent no more. That is several saves.
+pub(crate) const LATE_DELEGATE_SHUNNED: Duration = seconds(30);
 /// How long a replica waits for an older one to restore. One early is better than both late.
 pub(crate) const HEAD_START: Duration = seconds(20);
 /// How long a worker of an ended generation may take over its last step, before it is fetched instead.

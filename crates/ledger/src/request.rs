@@ -72,7 +72,7 @@ pub struct Cut {
 }
 
 /// A piece of one worker's saved state.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct NewChunk {
     /// Whose state it is.
     pub worker: WorkerId,

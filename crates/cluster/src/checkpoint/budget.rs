@@ -77,9 +77,19 @@ impl Budget {
         if self.has_head_start { earned.max(HEAD_START_BYTES) } else { earned }
     }
 
+    /// How long it should take to finish so many more bytes, behind those that are under way.
+    pub fn time_to_finish(&self, bytes: usize) -> Option<Duration> {
+        let bytes = (self.bytes_in_flight() + bytes) as f64;
+        self.bytes_per_second().map(|rate| Duration::from_secs_f64(bytes / rate as f64))
+    }
+
+    fn bytes_in_flight(&self) -> usize {
+        self.in_flight.values().map(|&(bytes, _)| bytes).sum()
+    }
+
     /// Whether so many more bytes may be started now. The `least` may always be under way.
     pub fn has_room(&self, bytes: usize, within: Duration, least: usize) -> bool {
-        let in_flight: usize = self.in_flight.values().map(|&(bytes, _)| bytes).sum();
+        let in_flight = self.bytes_in_flight();
         in_flight == 0 || in_flight + bytes <= self.allowance(within).max(least)
     }
 }

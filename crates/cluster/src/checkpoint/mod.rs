@@ -7,6 +7,7 @@
 mod attempts;
 mod budget;
 pub(crate) mod cost;
+mod delegation;
 mod haste;
 mod increments;
 mod laggard;
@@ -25,14 +26,14 @@ mod trimming;
 mod unsaved;
 mod untimed;
 
-pub(crate) use self::budget::Budget;
+pub(crate) use self::delegation::store_for_member;
 pub(crate) use self::haste::queue_at;
 pub(crate) use self::increments::Pressure;
 pub(crate) use self::lookahead::generation_to_limit;
 pub(crate) use self::recovery_cost::Pace;
 pub(crate) use self::replay_cuts::replay_cuts;
 pub(crate) use self::restorer::Restorer;
-pub(crate) use self::saver::Saver;
+pub(crate) use self::saver::{Experience, Saver};
 pub(crate) use self::schedule::{Demand, Move, Save, Scheduler};
 pub(crate) use self::space::DiskSpace;
 pub(crate) use self::standby::Standby;

@@ -13,6 +13,7 @@ use tidewater_progress::WorkerId;
 
 use super::budget::{Budget, LEAST_BYTES};
 use super::cost::{self, SavePlan};
+use super::delegation::{Delegates, Delegation};
 use crate::announce::Announcer;
 use crate::builds::is_seal_put_off;
 use crate::context::{Context, Waiter};
@@ -50,13 +51,23 @@ const TIMEOUTS_UNTIL_STUCK_IN_HASTE: u32 = 2;
 /// is unsaved that input would wait.
 const CHUNK_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
+/// What one save has learned of the network, the disks and the delegates, for the next.
+#[derive(Default)]
+pub(crate) struct Experience {
+    budget: Budget,
+    delegation: Delegation,
+}
+
 pub(crate) struct Saver {
     pub cut: Cut,
     plan: SavePlan,
     budget: Budget,
+    delegation: Delegation,
     /// When the cut's epoch closed, and later when it was complete.
     began_at: Duration,
     taken_bytes: u64,
+    /// Those of them that went to delegates.
+    delegated_bytes: u64,
     /// How large the last full chunk came out, for each byte that was asked for.
     packed_share: f64,
     asked_bytes: usize,
@@ -94,17 +105,19 @@ pub(crate) struct Saver {
 }
 
 impl Saver {
-    /// The cut's epoch has just been closed in the engine. `last` is the budget of the last save.
+    /// The cut's epoch has just been closed in the engine.
     pub fn new(
         cx: &Context,
         cut: Cut,
         increment: Option<Increment>,
         workers: &[WorkerId],
-        last: Budget,
+        last: Experience,
     ) -> Saver {
         let share = workers.len() as f64 / f64::from(cx.config.workers);
         let (plan, budget) = match increment {
-            Some(it) => (SavePlan::of_increment(cx, share, it.images), last.carried_over(cx.now)),
+            Some(it) => {
+                (SavePlan::of_increment(cx, share, it.images), last.budget.carried_over(cx.now))
+            }
             None => (SavePlan::of(cx, share), Budget::default()),
         };
         // Behind a fence there is no epoch for it to slow down, and the next build is waiting for it.
@@ -116,8 +129,10 @@ impl Saver {
             cut,
             plan,
             budget,
+            delegation: last.delegation.carried_over(),
             began_at: cx.now,
             taken_bytes: 0,
+            delegated_bytes: 0,
             packed_share: 1.0,
             asked_bytes: 0,
             queue: None,
@@ -204,6 +219,24 @@ impl Saver {
         self.storing.is_empty() && self.failed.is_empty()
     }
 
+    /// Notes which blobs the delegates have stored, or are late with. Returns whether there were any.
+    pub fn follow_delegates(&mut self, cx: &mut Context) -> bool {
+        let delegates = match self.queue {
+            // A delegate could not say that the disks are full, nor show whether this member can save.
+            _ if self.frees_room || self.follows_failure => Delegates::None,
+            _ if self.is_hurried => Delegates::All,
+            Some(_) => Delegates::Members,
+            None => Delegates::None,
+        };
+        self.delegation.follow(cx, self.cut, delegates);
+        let ended = self.delegation.take_ended(cx, &self.storing);
+        for &(ticket, is_stored) in &ended {
+            let failure = Failure::NotStored { disks_full: false };
+            self.answered(cx, ticket, (!is_stored).then_some(failure));
+        }
+        !ended.is_empty()
+    }
+
     /// Takes the next chunk if it is time. Outside the idle window it may keep a `queue` of this length.
     /// But a backlog comes first if the generation `is_catching_up`, unless another serves the clients.
     pub fn advance(
@@ -254,10 +287,13 @@ impl Saver {
         let least = LEAST_BYTES.max(LEAST_FRAGMENT_BYTES * cost::fragments_per_chunk(cx));
         let max_bytes =
             (self.budget.allowance(time) / CHUNKS_PER_BUDGET).max(least).min(full_bytes);
+        let least_window = cx.config.checkpoints.least_window_bytes;
         let packed_bytes = (max_bytes as f64 * self.packed_share) as usize;
         if let Some(&(worker, _)) = self.unsaved.front()
             && !self.is_taking
-            && self.budget.has_room(packed_bytes, time, cx.config.checkpoints.least_window_bytes)
+            && (self.budget.has_room(packed_bytes, time, least_window)
+                || self.delegation.has_room(self.storing.len()))
+            && !self.delegation.is_full()
             && self.storing.len() < MAX_STORING
             && cx.ledger.pending_chunk_bytes() < MAX_SENDING * full_bytes
         {
@@ -298,13 +334,24 @@ impl Saver {
 
     fn gather(&mut self, cx: &mut Context, chunk: NewChunk) {
         match chunk.bytes.len() >= self.blob_bytes {
-            true => self.store(cx, vec![chunk]),
+            true => self.delegate_or_store(cx, vec![chunk]),
             false => self.gathered.push(chunk),
         }
         let is_last = self.unsaved.is_empty() && !self.gathered.is_empty();
         if is_last || bytes_of(&self.gathered) >= self.blob_bytes {
             let gathered = std::mem::take(&mut self.gathered);
-            self.store(cx, gathered);
+            self.delegate_or_store(cx, gathered);
+        }
+    }
+
+    fn delegate_or_store(&mut self, cx: &mut Context, chunks: Vec<NewChunk>) {
+        let expected = self.budget.time_to_finish(bytes_of(&chunks)).unwrap_or(LONGEST_QUEUE);
+        match self.delegation.send(cx, (self.cut, &chunks), expected) {
+            Some(ticket) => {
+                self.delegated_bytes += bytes_of(&chunks) as u64;
+                self.started(cx, ticket, chunks);
+            }
+            None => self.store(cx, chunks),
         }
     }
 
@@ -312,6 +359,10 @@ impl Saver {
         let waiter = Waiter::Runtime(self.cut.generation);
         let ticket =
             cx.request(waiter, |ledger, now| ledger.save_chunks(self.cut, chunks.clone(), now));
+        self.started(cx, ticket, chunks);
+    }
+
+    fn started(&mut self, cx: &Context, ticket: Ticket, chunks: Vec<NewChunk>) {
         self.budget.start(ticket, bytes_of(&chunks), cx.now);
         self.storing.insert(ticket, chunks);
     }
@@ -332,9 +383,11 @@ impl Saver {
         }
     }
 
-    /// How fast its chunks have gone over the network, once coded.
+    /// How fast its chunks have gone over its own link. Only those that it has coded itself grew on the way.
     pub fn bytes_per_second(&self, cx: &Context) -> Option<u64> {
-        self.budget.bytes_per_second().map(|rate| (rate as f64 * cost::expansion(cx)) as u64)
+        let delegated = self.delegated_bytes as f64 / self.taken_bytes.max(1) as f64;
+        let growth = delegated + (1.0 - delegated) * cost::expansion(cx);
+        self.budget.bytes_per_second().map(|rate| (rate as f64 * growth) as u64)
     }
 
     /// The root's last duty, without which the checkpoint cannot be sealed. The ledger's record must
@@ -352,8 +405,8 @@ impl Saver {
         }
     }
 
-    pub fn into_budget(self) -> Budget {
-        self.budget
+    pub fn into_experience(self) -> Experience {
+        Experience { budget: self.budget, delegation: self.delegation }
     }
 }
 

@@ -2,7 +2,9 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use tidewater_ledger::{self as ledger, BlobId, Credentials, NodeId, SECTIONS_FORMAT, Urgency};
+use tidewater_ledger::{
+    self as ledger, BlobId, Credentials, Cut, NewChunk, NodeId, SECTIONS_FORMAT, Urgency,
+};
 use tidewater_progress::{Epoch, Generation};
 
 use super::{
@@ -100,6 +102,8 @@ pub(crate) enum Body {
         stalled_micros: u64,
         ballast: Vec<u8>,
     } = 31,
+    /// From a member to its delegate: store these as one blob. From format 19 on.
+    Chunks(Cut, Vec<NewChunk>) = 50,
 }
 
 /// How two nodes agree to talk through a third.
@@ -193,11 +197,14 @@ impl Message {
         }
     }
 
-    /// The length of each fragment that it carries.
+    /// The length of each fragment or chunk that it carries.
     pub fn fragment_lengths(&self) -> Vec<usize> {
         let lengths = |content: &Content| match content {
             Content::Ledger(message) => message.fragment_lengths(),
-            Content::Node(..) => Vec::new(),
+            Content::Node(_, body) => match &**body {
+                Body::Chunks(_, chunks) => chunks.iter().map(|it| it.bytes.len()).collect(),
+                _ => Vec::new(),
+            },
         };
         match &self.0 {
             Wire::Direct(content) => lengths(content),
@@ -274,6 +281,7 @@ impl Content {
                 Body::Checkup { .. } | Body::CheckupReply { .. } => ("checkup", 0),
                 Body::Question(_) | Body::Answer(_) | Body::Notice(_) => ("look-up", 0),
                 Body::Completed(_) => ("completed", 0),
+                Body::Chunks(..) => ("chunks", 0),
                 _ => ("health", 0),
             },
         }
@@ -305,9 +313,10 @@ impl Content {
     pub(crate) fn is_best_sent_direct(&self) -> bool {
         match self {
             Content::Ledger(it) => it.snapshot().is_some() || it.links_relay_and_origin(),
-            Content::Node(_, body) => {
-                matches!(&**body, Body::Answer(answer) if answer.size() >= DIRECT_BYTES)
-            }
+            Content::Node(_, body) => match &**body {
+                Body::Answer(answer) => answer.size() >= DIRECT_BYTES,
+                body => matches!(body, Body::Chunks(..)),
+            },
         }
     }
 
@@ -377,10 +386,12 @@ impl Body {
             Body::Detour(_) => 6,
             Body::Question(question) => 64 + question.ask.question.len(),
             Body::Answer(answer) => 32 + answer.size(),
+            Body::Chunks(_, chunks) => chunks.iter().map(|it| 64 + it.bytes.len()).sum(),
         }
     }
 
     pub(crate) fn urgency(&self) -> Urgency {
-        if self.size() < BULK_BYTES { Urgency::Urgent } else { Urgency::Bulk }
+        let is_bulk = self.size() >= BULK_BYTES || matches!(self, Body::Chunks(..));
+        if is_bulk { Urgency::Bulk } else { Urgency::Urgent }
     }
 }

@@ -468,3 +468,52 @@ fn an_owner_with_no_time_for_a_restore_loses_its_slow_member_once_a_spare_has_fe
     let before = sealed(&world).cut();
     assert!(only_increments(&mut world, 20, |world| sealed(world).cut() != before));
 }
+
+/// Epochs take 0.6 s, and one member 10 s to save. Returns that member and its workers, once so much is unsaved
+/// that the save is pressed, and every other member has finished.
+fn with_a_late_saver() -> (World, u32, Vec<WorkerId>) {
+    let mut world = with_many_spares();
+    steady_epochs(&mut world, 12);
+    let late = *members_of_the_owner(&world).last().unwrap();
+    let workers = Vec::from_iter(world.workers_of(late).into_iter().map(|it| WorkerId(it as u32)));
+    (0..40).for_each(|node| world.slow_down(node, 150, 1));
+    world.slow_saves(late, seconds(10) / workers.len() as u32);
+    let is_last = |world: &World| {
+        let unsaved = state(world).open_epoch().0 - state(world).first_epoch().0;
+        let has =
+            |worker| state(world).pending_checkpoint().is_some_and(|it| it.has_all_of(worker));
+        unsaved >= 13 && (0..16).map(WorkerId).all(|it| has(it) || workers.contains(&it))
+    };
+    assert!(only_increments(&mut world, 40, is_last));
+    (world, late, workers)
+}
+
+/// Waits for the next seal. Returns the nodes that stored the last chunks of these workers.
+fn writers_at_the_next_seal(world: &mut World, workers: &[WorkerId]) -> BTreeSet<u32> {
+    let before = sealed(world).cut();
+    assert!(only_increments(world, 12, |world| sealed(world).cut() != before));
+    workers.iter().map(|&it| sealed(world).chunks(it).last().unwrap().blob.node.0).collect()
+}
+
+#[test]
+fn members_that_have_finished_store_the_chunks_of_the_last_and_a_recovery_can_read_them() {
+    let (mut world, late, workers) = with_a_late_saver();
+    let (writers, members) =
+        (writers_at_the_next_seal(&mut world, &workers), members_of_the_owner(&world));
+    assert!(writers.iter().any(|&it| it != late) && writers.iter().all(|it| members.contains(it)));
+    for node in 0..40 {
+        world.slow_down(node, 1, 1);
+        world.slow_saves(node, Duration::ZERO);
+        restart(&mut world, node);
+    }
+    world.run_for(seconds(10));
+    steady_epochs(&mut world, 3);
+}
+
+#[test]
+fn a_member_stores_its_own_chunks_once_its_delegates_have_failed_to() {
+    let (mut world, late, workers) = with_a_late_saver();
+    (1..40).filter(|&it| it != late).for_each(|node| world.hang_coding(node));
+    assert_eq!(writers_at_the_next_seal(&mut world, &workers), [late].into());
+    assert!(members_of_the_owner(&world).contains(&late), "it is not blamed for that");
+}
