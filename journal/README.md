@@ -49,6 +49,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 
 | Entry | In short |
 |---|---|
+| [a-bare-majority-under-load](a-bare-majority-under-load.md) | With 65 nodes of 128 left, every byte still goes to all of them at half its size. No cheaper way keeps promise 5, so such a cluster takes only part of the full load. |
 | [announcing-at-the-commit](announcing-at-the-commit.md) | A node passes on an announcement as soon as its entry has committed. The entry is still applied only once it is final. |
 | [background-budget](background-budget.md) | Start only the checkpoint bytes that will be finished before the next close, by measured speed. |
 | [backups](backups.md) | Pin blobs in the ledger, have every node copy a share, and archive the log itself. |
@@ -103,6 +104,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [stored-formats](stored-formats.md) | A build reads every earlier format, and a command in the log raises the format once the build has passed its trial. |
 | [straggler-rule](straggler-rule.md) | Relieve a node once the lateness that it has caused exceeds the cost of moving, and charge nobody under shared load. |
 | [stragglers](stragglers.md) | Relieve a slow machine by measures that a hot key cannot fake. The next entry replaced its rules. |
+| [the-last-member-of-a-save](the-last-member-of-a-save.md) | Let the chain's owner swap a slow member once a spare has fetched its workers, and have other nodes code the chunks of a member that is late. |
 | [tracking-changes](tracking-changes.md) | Append each change to a list, and turn the list into bits at the cut, so that an increment costs what has changed and a change costs no extra cache miss. |
 | [zones](zones.md) | Each zone gets a replica of its own, and no write waits for a zone. No quorum takes notice of zones. |
 

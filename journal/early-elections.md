@@ -49,7 +49,7 @@ The first stalls raise the patience to the old timeout, so such machines get no 
 
 Those elections were resignations. A leader resigned once its round trips had stood out for 200 ms, and on such machines
 each node's do in turn. They must now stand out for a failure timeout. That took the elections at 50 and 100 ms from 56
-in 40 runs to none, and the failed requests from 1,465 to none.
+in 40 runs to none, and the failed requests from 1,465 to none. That one change is in the product.
 
 ## Clients of a node that is cut off
 

@@ -63,7 +63,7 @@ real runs' fault.
 ## What is not known
 
 - The chain's owner is [not moved while saves barely keep up](bugs/moving-the-owner-refused-input.md), however slow it
-  is.
+  is. If only its restore would take too long, [its new members fetch ahead](the-last-member-of-a-save.md).
 - Machines that are slow and show no stolen time are found only as stragglers, so only if they are three times worse.
 - The leader does not see the time before a close or after a completion, about 50 ms. So a replica that is just within
   the target by its measure is not losing.

@@ -37,10 +37,9 @@ members or with 64, which made [a recovery very long](bugs/recovery-on-250-machi
 ## Not taken
 
 **Spares that do the coding.** A member sends each blob once, to an idle spare, which stores it. That takes 57% of the
-bytes off the savers, but needs a new message, so it is kept as
-[a patch](../experiments/spares-code-chunks.patch). Its first version made the median member 61% busy, against 81%,
-with 288 workers. But increments took as long or longer, because some blobs went to spares that were slow or took input,
-and a member had only one on its way. The patch avoids takers and allows three. We have not timed that.
+bytes off the savers. [Smaller clusters](the-last-member-of-a-save.md) now have such delegates, and a grid has none. Its
+first version made the median member 61% busy, against 81%, with 288 workers. But increments took as long or longer,
+because some blobs went to spares that were slow or took input, and a member had only one on its way.
 
 **No images while the chain is young.** That would halve the bytes in a short benchmark, and change nothing in a long
 run.

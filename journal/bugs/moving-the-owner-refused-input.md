@@ -46,7 +46,7 @@ not the full save. The fix has not been run on real machines.
 
 ## What remains
 
-- **At that run's load the owner is never moved, so the refusals that its slowness causes remain.** Increments must get
-  quicker, or a successor must restore and catch up while the owner still saves.
+- An owner that has time only for its replay is now [moved once its new members have fetched
+  ahead](../the-last-member-of-a-save.md). One that has no time even for that still stays on its slow machines.
 - A restore is judged by the speed of saves. One that takes far longer can still cost a full save.
 - A fault, the relief of a straggler and a change of membership move the owner as before.
