@@ -180,6 +180,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [rings-state](rings-state.md) | Pack the state, page the hubs, and fetch for many messages at once. |
 | [rings-tail](rings-tail.md) | Dissolve a ring in three hops, send a loss straight to one piece, and hurry deep losses after the close. |
 | [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |
+| [second-level](second-level.md) | More middles, a second level of them, and giants that keep their aliases leave the busiest thread above the shards a third to a half of its work on most `ordinary` seeds. Seed 1 gains little, and the price is three narrow hops. |
 | [segments](segments.md) | Solve a small graph of connected groups, so that an epoch's cost follows its changes. It replaced the ranked trees, though ordinary days are slower. |
 | [shipping-ghosts](shipping-ghosts.md) | Ghosts were built as a new crate and swapped in whole. Shards are cheap, but the top's one thread could not keep up, so a few middle forests now take most of its work. |
 | [stages-around-the-rings](stages-around-the-rings.md) | Changes go straight to the rings, and an optional stage corrects the sums of the pairs that are sighted or may not connect. |

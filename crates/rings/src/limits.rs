@@ -22,7 +22,7 @@ pub struct Limits {
     pub workers_a_middle: u32,
     /// The most middles of the second level, up to 32.
     pub second_middles: u32,
-    /// There is one for so many workers, or none if that makes under four.
+    /// There is one for so many workers, or none if that makes under five.
     pub workers_a_second_middle: u32,
     /// A tree that shares so many accounts has its edges kept by its neighbours' middles.
     pub heavy: u32,

@@ -11,6 +11,8 @@ use crate::limits::Limits;
 
 /// Fewer middles than this would each work as hard as one does, for the ghosts between them.
 const FEWEST: u32 = 4;
+/// A smaller cluster loses more by a second level's hops and workers than its top gains.
+const FEWEST_SECOND: u32 = 5;
 
 /// With so many workers, the top's is home to no account.
 const TOP_SPARED_FROM: u32 = 8;
@@ -35,15 +37,19 @@ pub struct Middles {
 impl Middles {
     /// The first level.
     pub fn new(workers: u32, limits: &Limits) -> Self {
-        let count = |workers_each: u32, most: u32, unused: u32| {
+        let count = |workers_each: u32, (fewest, most): (u32, u32), unused: u32| {
             let count = (workers / workers_each).min(most).min(unused);
-            if workers / workers_each < FEWEST || count < 2 { 0 } else { count }
+            if workers / workers_each < fewest || count < 2 { 0 } else { count }
         };
-        match count(limits.workers_a_middle, limits.middles, workers - 1) {
+        match count(limits.workers_a_middle, (FEWEST, limits.middles), workers - 1) {
             0 => Self::top(workers),
             own => {
                 let unused = workers - 1 - own;
-                let next = count(limits.workers_a_second_middle, limits.second_middles, unused);
+                let next = count(
+                    limits.workers_a_second_middle,
+                    (FEWEST_SECOND, limits.second_middles),
+                    unused,
+                );
                 Self { count: own, workers, first: 1 + next, next, heavy: limits.heavy }
             }
         }
