@@ -82,6 +82,7 @@ the shards. They win back only part of [what was lost](cost-of-the-top.md#awkwar
 | Option | Result |
 |---|---|
 | A second level from 60 workers, and not 75 | On 16 simulated machines that are busy with packets, the median epoch took 380 ms against 353. The runs above with 72 workers had one. |
+| Ten middles among 64 workers, and not eight | On the same machines, input waited 42 s for a full save, against 39. |
 | A third level | It leaves the top a quarter again, but the second level is then the busiest. It costs three more hops. |
 | A sweep in 3 epochs, or 25, for 10 | The first halves the top's time on 58611, but moves 80% more accounts. The second saves 5 to 14% of all CPU, and gives the top 40 to 60% more. |
 | No sweep | The top gets a quarter more by epoch 30. |

@@ -13,6 +13,8 @@ use crate::limits::Limits;
 const FEWEST: u32 = 4;
 /// A smaller cluster loses more by a second level's hops and workers than its top gains.
 const FEWEST_SECOND: u32 = 5;
+/// Without a second level the top is the limit, so more middles than this would only take workers from the shards.
+const MOST_ALONE: u32 = 8;
 
 /// With so many workers, the top's is home to no account.
 const TOP_SPARED_FROM: u32 = 8;
@@ -50,6 +52,7 @@ impl Middles {
                     (FEWEST_SECOND, limits.second_middles),
                     unused,
                 );
+                let own = if next == 0 { own.min(MOST_ALONE) } else { own };
                 Self { count: own, workers, first: 1 + next, next, heavy: limits.heavy }
             }
         }
