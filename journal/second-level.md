@@ -9,8 +9,8 @@ otherwise they come from single runs at scale 0.02 with 72 workers, over epochs 
 
 ## The problem
 
-On 128 machines, seeds 58611 and 26833 fell behind from about epoch 10. A middle took 270 to 530 ms an epoch, and the top
-130 to 490.
+On 128 machines, seeds 58611 and 26833 fell behind from about epoch 10. A middle took 270 to 530 ms an epoch, and the
+top 130 to 490.
 
 **Nothing happens at epoch 10.** The load puts the ends of each link on one shard. As those links expire, their
 successors cross shards, and more trees are open when the next one comes. With 124 workers at scale 0.05:
