@@ -197,7 +197,7 @@ fn a_leader_resigns_for_long_round_trips_only_if_they_last() {
     let term = |world: &World| world.node((leader + 1) % 5).ledger().term();
     let first = term(&world);
     world.slow_down(leader, 1, 97);
-    world.run_for(seconds(2));
+    world.run_for(seconds(4));
     world.slow_down(leader, 1, 1);
     world.run_for(seconds(10));
     assert_eq!(term(&world), first);
