@@ -271,3 +271,9 @@ survivors then announced 13 epochs at 1.1 s each, and none in the run's last 10 
 We changed nothing in the transport, the threads or the input path, since storing, closing and announcing took about 50
 ms of an epoch that was on time. The trace sometimes loses a path, and then shows an epoch of 20 or 30 ms. Leave such
 epochs out.
+
+## What a hop costs
+
+How much of a message's time in flight is ours? Spinning on idle cores, nicer workers, flushing from the worker's own
+thread and other rests might each shorten it. Local cores wake at once and lose no time to a host, so only virtual
+machines can tell. One replica of 20 is enough.
