@@ -60,7 +60,7 @@ epoch.
 |---|---|
 | A member of a replica | The other replica announces. In time the member [loses its workers](../crates/cluster/README.md). |
 | A holder of fragments, or a voter | A batch waits for three quarters of the nodes, and an entry for half. |
-| A relay | Whoever sends through it [times its answers](../crates/ledger/src/relay/slow.rs), and uses another for five minutes if it takes over twice as long as the median relay. |
+| A relay | Whoever sends through it [times its answers](../crates/ledger/src/relay/slow.rs), and uses another for five minutes if it takes half as long again as the quickest quarter of the relays. |
 | The leader | With 24 nodes or more, it [hands over](../crates/cluster/src/leader/successor.rs) between two epochs once it runs at under three quarters of the median node's speed. |
 | A taker of input | It [tells producers](../docs/api.md#when-the-cluster-is-overloaded) that it is slow, and the Rust and Python clients move on. |
 

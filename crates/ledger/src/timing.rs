@@ -83,7 +83,7 @@ pub const STEADY_WRITER_PERIOD: Duration = Duration::from_secs(1);
 /// After so long a relay takes a reply for lost. One that still comes is passed on all the same.
 pub const RELAY_AWAITS: Duration = Duration::from_millis(500);
 
-/// A relay is slow if it takes this much more than twice as long as the others: about one sync.
+/// A relay is slow if it takes this much more than half as long again as the quick ones: about one sync.
 pub const SLOW_RELAY_MARGIN: Duration = Duration::from_millis(2);
 
 /// An origin takes a spread that its relay has not answered in this long for lost.

@@ -335,7 +335,8 @@ impl FailureDetector {
         let members = cx.generations_and_shadows().flat_map(|it| &it.members).map(|it| it.node);
         // Those of a replica that has just been stopped may still have theirs.
         let holders = holders_of_checkpoint(cx.state(), &cx.config).into_iter().flatten();
-        let holders = BTreeSet::from_iter(holders.chain(members));
+        let holders = BTreeSet::from_iter(holders);
+        let members = BTreeSet::from_iter(members);
         // Without a checkpoint to go back to, every generation starts from nothing.
         let is_state_kept = cx.state().checkpoint().is_some();
         let health = |(node, entry): (NodeId, &Entry)| NodeHealth {
@@ -344,7 +345,9 @@ impl FailureDetector {
             burden: self.burden(cx, node),
             stolen: entry.heartbeat.as_ref().map_or(0, |it| self.burdens.stolen(it.signals)),
             slowness: self.slowness(cx, node),
-            holds_workers: is_state_kept && holders.contains(&node),
+            noise: entry.heartbeat.as_ref().map_or(0, |it| it.signals.stolen_percent as u32),
+            holds_workers: is_state_kept && (holders.contains(&node) || members.contains(&node)),
+            can_roll_back: is_state_kept && holders.contains(&node),
             is_voter: cx.state().membership().is_voter(node),
             zone: cx.state().arrangement().zone_of(node).map(|it| it.0),
             presence: entry.presence(cx, self.timeout),

@@ -17,7 +17,7 @@ use super::homes::{homes_by_zone, match_to_replicas};
 use super::mixed::{Fit, Mixed};
 use super::plan::Cause;
 use super::size::fewest_in_home;
-use super::spares::{Incumbent, Threshold, choose_few, choose_members, most_spares};
+use super::spares::{Candidate, Incumbent, Threshold, choose_few, choose_members, most_spares};
 
 /// Even a bare majority does without a few nodes that have this much of their time stolen, in percent.
 const STARVED: u32 = 25;
@@ -50,8 +50,11 @@ pub(crate) struct NodeHealth {
     pub stolen: u32,
     /// How much longer than the quickest node's its round trips are at their best, in percent.
     pub slowness: u32,
-    /// Whether it has the state of some workers, which a generation could take over.
+    /// All that other tenants take, in percent. It tells apart the nodes that have no burden.
+    pub noise: u32,
+    /// Whether it has the state of some workers, and whether the next generation could take that over.
     pub holds_workers: bool,
+    pub can_roll_back: bool,
     /// How often it has lately cost a generation, and whether it must wait for that.
     pub penalty: u32,
     pub is_suppressed: bool,
@@ -492,7 +495,11 @@ impl Survey {
             let of_newcomer = |it| (!holds_workers(it)).then(|| self.health(it).slowness);
             let least = home.iter().copied().filter_map(of_newcomer).min().unwrap_or(0);
             let slowness = |it| of_newcomer(it).map_or(0, |it| it - least);
-            choose_few(home, most, |it| burden(it) + slowness(it), holds_workers, incumbent)
+            let candidate = |node| {
+                let NodeHealth { noise, can_roll_back, .. } = *self.health(node);
+                Candidate { node, burden: burden(node) + slowness(node), noise, can_roll_back }
+            };
+            choose_few(home.iter().copied().map(candidate).collect(), most, incumbent)
         } else if is_merged && spares == 0 && self.mixed.is_none() {
             // A starved node would be given too few workers to shorten the restore.
             let starved = |it| Some(self.health(it).stolen).filter(|&it| it >= STARVED);

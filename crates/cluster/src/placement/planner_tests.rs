@@ -18,7 +18,9 @@ fn settled_on(nodes: usize, replicas: usize, most_members: usize) -> Survey {
         presence: Presence::Present,
         lacks_disks: false,
         burden: 0,
+        noise: 0,
         holds_workers: false,
+        can_roll_back: false,
         penalty: 0,
         is_suppressed: false,
         stolen: 0,
@@ -47,7 +49,10 @@ fn settle(survey: &mut Survey) -> Vec<(u32, Vec<u32>)> {
     let mut history = Vec::new();
     while let Some(Change { replica, members, .. }) = next_change(survey) {
         history.push((replica, members.iter().map(|member| member.node.0).collect()));
-        members.iter().for_each(|it| survey.nodes[it.node.index()].holds_workers = true);
+        for member in &members {
+            let health = &mut survey.nodes[member.node.index()];
+            (health.holds_workers, health.can_roll_back) = (true, true);
+        }
         let threshold = Threshold { least_gain: 30, ..Threshold::default() };
         survey.replicas[replica as usize] = Running { members, threshold, ..Running::default() };
         assert!(history.len() < 10, "it never settles: {history:?}");
@@ -380,6 +385,24 @@ fn the_quickest_spare_replaces_a_member_but_displaces_none() {
         !settle(&mut survey)[0].1.contains(&30),
         "a slow spare is better than a starved member"
     );
+}
+
+#[test]
+fn a_replica_that_must_fetch_everything_takes_the_quietest_nodes_but_does_not_move_for_them() {
+    for can_roll_back in [false, true] {
+        let mut survey = settled_on(128, 4, 16);
+        for (id, node) in (0..).zip(&mut survey.nodes) {
+            (node.noise, node.can_roll_back) = (id / 8, node.can_roll_back && can_roll_back);
+        }
+        assert_eq!(settle(&mut survey), []);
+        survey.nodes[124].burden = 50;
+        let kept = (64..124).step_by(4);
+        let members = match can_roll_back {
+            true => Vec::from_iter([4].into_iter().chain(kept)),
+            false => Vec::from_iter((0..64).step_by(4)),
+        };
+        assert_eq!(settle(&mut survey), [(0, members)]);
+    }
 }
 
 #[test]

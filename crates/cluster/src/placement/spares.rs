@@ -5,7 +5,7 @@
 //! *spares*: they vote, store fragments and serve clients, and are the first to replace a member.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_ledger::NodeId;
 
@@ -72,23 +72,38 @@ pub(super) fn choose_members(
     incumbent.filter(will_do).map_or(best, |it| it.members)
 }
 
-/// The members of a replica that needs only `count` of the nodes of its `home`.
+/// A node of the home of a replica that needs only some.
+#[derive(Clone, Copy)]
+pub(super) struct Candidate {
+    pub node: NodeId,
+    pub burden: u32,
+    /// Decides between equal burdens.
+    pub noise: u32,
+    /// Whether it would have less to fetch than a spare.
+    pub can_roll_back: bool,
+}
+
+/// The members of a replica that needs only `count` of the nodes of its `home`. Only clearly better ones are worth a
+/// new generation. But a replica that must then fetch all of its state anyway takes the best that there are.
 pub(super) fn choose_few(
-    home: BTreeSet<NodeId>,
+    home: Vec<Candidate>,
     count: usize,
-    burden: impl Fn(NodeId) -> u32,
-    holds_workers: impl Fn(NodeId) -> bool,
     incumbent: Option<Incumbent>,
 ) -> BTreeSet<NodeId> {
-    let cost = |node| burden(node) + if holds_workers(node) { 0 } else { COST_OF_MOVING };
-    let mut nodes = Vec::from_iter(home.iter().copied());
-    // Clients that list every node tend to send to the first few.
-    nodes.sort_by_cached_key(|&node| (cost(node), Reverse(node)));
-    let best = nodes.into_iter().take(count).collect();
-    let will_do = |it: &Incumbent| {
-        it.members.is_subset(&home)
-            && it.members.len() == count
-            && !it.is_outdone_by(&best, &burden)
+    let best = |staying: &BTreeSet<NodeId>| {
+        let mut nodes = home.clone();
+        nodes.sort_by_cached_key(|it| {
+            let stays = it.can_roll_back || staying.contains(&it.node);
+            // Clients that list every node tend to send to the first few.
+            (it.burden + if stays { 0 } else { COST_OF_MOVING }, it.noise, Reverse(it.node))
+        });
+        BTreeSet::from_iter(nodes.iter().take(count).map(|it| it.node))
     };
-    incumbent.filter(will_do).map_or(best, |it| it.members)
+    let burdens = BTreeMap::from_iter(home.iter().map(|it| (it.node, it.burden)));
+    let will_do = |it: &Incumbent| {
+        it.members.iter().all(|node| burdens.contains_key(node))
+            && it.members.len() == count
+            && !it.is_outdone_by(&best(&it.members), |node| burdens[&node])
+    };
+    incumbent.filter(will_do).map_or_else(|| best(&BTreeSet::new()), |it| it.members)
 }

@@ -71,10 +71,33 @@ impl SlowRelays {
         let others = self.records.iter().filter(|(key, _)| key.0 == topic && key.1 != relay);
         let mut means = Vec::from_iter(others.filter_map(|(_, it)| self.recent_mean(it)));
         means.sort_unstable();
-        let is_slow =
-            means.get(means.len() / 2).is_some_and(|&usual| mean > 2 * usual + SLOW_RELAY_MARGIN);
+        // Those that have been passed over count too, and on crowded hosts they soon are most.
+        let quick = means.get(means.len() / 4);
+        let is_slow = quick.is_some_and(|&quick| mean > quick * 3 / 2 + SLOW_RELAY_MARGIN);
         // Starting afresh also ends the error that a lost reply brings, of matching each to the spread before.
         let verdict = Some((mean, now));
         self.records.insert((topic, relay), Record { verdict, is_slow, ..Record::default() });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relays_that_were_passed_over_do_not_excuse_the_next_slow_one() {
+        let (mut relays, mut now) = (SlowRelays::default(), Duration::ZERO);
+        let times = [10, 11, 12, 25, 26, 27, 28, 24, 15];
+        let mut is_slow = |(relay, ms)| {
+            for _ in 0..ANSWERS_PER_VERDICT {
+                relays.asked(Topic::Fragment, relay);
+                relays.set_time(now);
+                now += Duration::from_millis(ms);
+                relays.answered(Topic::Fragment, relay, now);
+            }
+            relays.slowness(Topic::Fragment, relay).is_some()
+        };
+        let slow = Vec::from_iter((0..).map(NodeId).zip(times).filter(|&it| is_slow(it)));
+        assert_eq!(Vec::from_iter(slow.iter().map(|it| it.1)), [25, 26, 27, 28, 24]);
     }
 }
