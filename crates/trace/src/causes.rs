@@ -68,10 +68,13 @@ pub(crate) struct Digest<'a> {
 
 impl<'a> Digest<'a> {
     pub fn find(merged: &Merged<'a>) -> Option<Self> {
-        // A trace names today's root, which may have replaced the epoch's.
+        // A trace names today's root, which may have replaced the epoch's. That proposed the digest, unless it led.
         let is_proposal = |it: &Event| (it.kind, it.label) == (Kind::Sent, "propose digest");
         let is_root = |&(node, _): &(u64, _)| {
-            merged.roots.get(&node) == Some(&node) || merged.events[&node].iter().any(is_proposal)
+            let is_led = |it: &Event| (it.kind, it.label) == (Kind::Received, "append");
+            let events = || merged.events[&node].iter();
+            events().any(is_proposal)
+                || (merged.roots.get(&node) == Some(&node) && !events().any(is_led))
         };
         let (root, complete) = merged.marks("complete").into_iter().find(is_root)?;
         let is_sent = |it: &Event| (it.kind, it.label) == (Kind::Received, "propose digest");

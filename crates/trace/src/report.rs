@@ -38,6 +38,13 @@ impl<'a> Report<'a> {
         self.path.last().map_or(0, |it| it.end - self.start)
     }
 
+    /// Whether the path leads through the epoch's completion. It cannot if the trace of that root is missing.
+    pub fn is_whole(&self) -> bool {
+        self.path
+            .iter()
+            .any(|it| (it.event.label, it.event.epoch) == ("complete", self.merged.epoch))
+    }
+
     pub(crate) fn breakdown(&self) -> Breakdown {
         let (mut breakdown, mut stage) = (Breakdown::default(), 0);
         for Link { event, spent, .. } in &self.path {

@@ -74,6 +74,15 @@ impl Trace {
                 write_events(&mut out, &merged)?;
             } else {
                 let report = Report::new(&merged);
+                if !report.is_whole() {
+                    eprintln!(
+                        "warning: the traces show only the end of epoch {}'s path",
+                        merged.epoch
+                    );
+                    if epochs.len() > 1 {
+                        continue;
+                    }
+                }
                 summary.add(&merged, &report);
                 slowest = slowest.max((report.length(), report.to_string()));
             }
