@@ -277,3 +277,8 @@ epochs out.
 How much of a message's time in flight is ours? Spinning on idle cores, nicer workers, flushing from the worker's own
 thread and other rests might each shorten it. Local cores wake at once and lose no time to a host, so only virtual
 machines can tell. One replica of 20 is enough.
+
+## Small replicas and many spares
+
+A hop is as slow as the member that loses most time. Do replicas of 16 to 20 members, chosen from many spares, beat
+3 × 31 now that the job is cheaper? Only the whole cluster has that choice of machines.
