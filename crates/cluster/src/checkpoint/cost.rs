@@ -110,7 +110,7 @@ pub(super) fn full_save_time(
 }
 
 /// How long the members of a generation would take to fetch the checkpoint.
-pub(super) fn restore_time(
+pub(crate) fn restore_time(
     cx: &Context,
     record: &GenerationRecord,
     bytes_per_second: Option<u64>,

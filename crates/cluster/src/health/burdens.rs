@@ -11,6 +11,7 @@ use tidewater_progress::{Epoch, Generation, WorkerId};
 
 use super::race::Race;
 use crate::announce::Announcer;
+use crate::checkpoint::cost::restore_time;
 use crate::context::Context;
 use crate::placement::{Threshold, placement};
 use crate::protocol::Signals;
@@ -33,6 +34,10 @@ const LEAST_GAIN: u32 = 30;
 const SELDOM_FIRST_ONE_IN: usize = 4;
 /// Any other is interrupted only for members that have lost half of their time.
 const CRIPPLING_BURDEN: u32 = 50;
+/// A replica that cannot roll back is out of the race for its whole restore, and for longer while it catches up.
+/// So it first runs for so many restores, and a member counts only if it has so much burden for each second of one.
+const RESTORES_BETWEEN_SWAPS: u32 = 8;
+const BURDEN_A_SECOND_OF_RESTORE: f64 = 2.0;
 
 #[derive(Default)]
 pub(super) struct Burdens {
@@ -134,8 +139,24 @@ impl Burdens {
         (average + office) as u32
     }
 
-    /// What a swap of members for spares must gain a generation to be worth making now.
+    /// What a swap of members for spares must gain a generation to be worth making now. Members fetch so many
+    /// `bytes_per_second`.
     pub fn threshold(
+        &self,
+        cx: &Context,
+        (announcer, race): (&Announcer, &Race),
+        record: &GenerationRecord,
+        bytes_per_second: Option<u64>,
+    ) -> Threshold {
+        let threshold = self.threshold_of_quick_swap(cx, (announcer, race), record);
+        if cx.state().checkpoints().is_owner(record.generation) {
+            return threshold;
+        }
+        let age = self.seen_at.get(&record.generation).map_or(Duration::ZERO, |&it| cx.now - it);
+        with_restore(threshold, restore_time(cx, record, bytes_per_second), age)
+    }
+
+    fn threshold_of_quick_swap(
         &self,
         cx: &Context,
         (announcer, race): (&Announcer, &Race),
@@ -173,9 +194,38 @@ impl Burdens {
     }
 }
 
+/// The `threshold` of a generation of that `age`, if its successor must `restore` for so long.
+fn with_restore(threshold: Threshold, restore: Duration, age: Duration) -> Threshold {
+    if age < (RESTORES_BETWEEN_SWAPS * restore).min(SWAP_ALONE_AFTER) {
+        return Threshold::NEVER;
+    }
+    let burden = (BURDEN_A_SECOND_OF_RESTORE * restore.as_secs_f64()) as u32;
+    Threshold {
+        least_burden: threshold.least_burden.max(burden.min(CRIPPLING_BURDEN)),
+        ..threshold
+    }
+}
+
 /// The nodes that took the batches of the open epoch, and of the one before.
 pub(crate) fn recent_takers(state: &State) -> BTreeSet<NodeId> {
     let open = state.open_epoch().0;
     let epochs = (open.saturating_sub(1)..=open).filter_map(|epoch| state.epoch(Epoch(epoch)));
     epochs.flat_map(|record| &record.batches).map(|batch| batch.blob.node).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_longer_its_restore_the_later_a_replica_swaps_and_for_the_worse_members_only() {
+        let losing = Threshold { least_gain: 15, least_burden: 0, is_pressing: true };
+        let least_burden = |(restore_ms, age_s)| {
+            let (restore, age) = (Duration::from_millis(restore_ms), Duration::from_secs(age_s));
+            let threshold = with_restore(losing, restore, age);
+            (threshold.least_gain == 15).then_some(threshold.least_burden)
+        };
+        let cases = [(100, 10), (15_000, 60), (15_000, 120), (600_000, 300)];
+        assert_eq!(cases.map(least_burden), [Some(0), None, Some(30), Some(CRIPPLING_BURDEN)]);
+    }
 }

@@ -359,6 +359,7 @@ impl FailureDetector {
             may_stand_by: cx.now - entry.present_since.max(entry.sound_since)
                 >= damping.suppression_as_standby(node, cx.config.failure_timeout, cx.now),
         };
+        let bytes_per_second = self.bytes_per_second();
         let running = |replica| {
             cx.state().generation(replica).map_or_else(Running::default, |record| Running {
                 members: record.members.clone(),
@@ -366,7 +367,7 @@ impl FailureDetector {
                 has_guessed_wrong: announcer.unfinished_in(record)
                     >= cx.state().checkpoints().first_untrimmed()
                     && self.find_member(record, |it| it.overtaken && !it.is_recovering).is_some(),
-                threshold: self.burdens.threshold(cx, (announcer, race), record),
+                threshold: self.burdens.threshold(cx, (announcer, race), record, bytes_per_second),
             })
         };
         let damaged = self.damaged().filter(|&it| cx.state().membership().is_voter(it)).count();
