@@ -278,7 +278,58 @@ How much of a message's time in flight is ours? Spinning on idle cores, nicer wo
 thread and other rests might each shorten it. Local cores wake at once and lose no time to a host, so only virtual
 machines can tell. One replica of 20 is enough.
 
+**Next to none of it is.** In the traces of the run above, a message of records took 1.8 ms at p50 and 15 at p99 to reach
+a machine that lost no time. To one that lost 40% it took 7 to 15 ms, and 60 to 120. Each replica had three to six such
+members, and each hop of an epoch waits for the worst.
+
+[A patch](../experiments/hop-variants.patch) turned each variant on or off at random for each epoch. Two clusters ran
+220 epochs of seed 86697 at scale 0.4, with medians of 144 and 121 ms. Their digests were not checked. These are the
+changes in latency by a regression, whose standard errors are 4% and 2%.
+
+| Variant | First cluster | Second |
+|---|--:|--:|
+| A thread of idle priority spins on each core, so that none halts | +11% | +6% |
+| One worker's thread listens for 0.9 ms before it sleeps, not 0.03 | +2% | +2% |
+| Workers at nice 6 | 0% | −3% |
+| A worker's thread flushes its own packets, which saves a wake-up | −2% | 0% |
+| Three times as long to gather packets before the close | +1% | +3% |
+| A quarter of the rest between packets after it | 0% | +4% |
+| Twice that rest | +6% | +8% |
+
+We kept none. We had expected spinning to help most, since a halted virtual core must wait for its host.
+
+**Relays were ours.** Two or three of a writer's eight relays were usually machines that lost 40 to 60%. A relay was
+passed over at twice the median time, but those that had been passed over counted towards that median. It now goes at one
+and a half times the lower quartile. Closing took 120 ms at p50 and 239 at p90 in the run above, and 77 and 102 in the next
+with that layout. Those were other machines and another seed, so the gain is not isolated.
+
 ## Small replicas and many spares
 
 A hop is as slow as the member that loses most time. Do replicas of 16 to 20 members, chosen from many spares, beat
 3 × 31 now that the job is cheaper? Only the whole cluster has that choice of machines.
+
+**Stolen time drifts too fast to be dodged.** In two runs, a machine's share correlated with its own by 0.9 after 10 s,
+0.6 after a minute and 0.4 after four. We replayed those samples against a choice of the quietest machines. This is
+what the worst member of the best replica then loses, in percent of the time that it asks for:
+
+| After | 3 × 31 | 3 × 20 | 3 × 20, from all machines and not a third | 4 × 16 | 5 × 12 |
+|---|--:|--:|--:|--:|--:|
+| 10 s | 51, 57 | 32, 37 | 26, 25 | 33, 35 | 24, 23 |
+| 60 s | 61, 65 | 46, 52 | 48, 51 | 42, 50 | 35, 33 |
+| 180 s | 66, 66 | 57, 54 | 56, 52 | 51, 53 | 43, 33 |
+
+So we kept each replica to its home. These runs are of seed 58611 at scale 1, in turn on the same machines, with two
+levels of middles. Their digests were not checked.
+
+| Layout | Epochs | p50 / worst, ms | The first 25 epochs, ms | Load, s |
+|---|--:|--:|--:|--:|
+| 3 × 20 | 90 | 314 / 2,741 | 136 to 241 | 48 |
+| 3 × 31 | 80 | 326 / 569 | 160 to 382 | 50 |
+
+- **A small replica is quicker until it is short of cores.** An epoch that starts late took about 950 ms from end to
+  end, so a replica that was behind hardly gained.
+- **The middles and the top were still busy 330 to 450 ms after the close,** when the shards had been done for 200.
+- **Swaps ended the race.** In both runs two replicas of three were swapped for losing, within 30 s of the load. Each
+  then fetched the whole checkpoint, came back 7 to 11 s behind, and never announced an epoch. One was swapped three
+  times. So a replica that cannot roll back now runs for eight times its restore first, and swaps only for a member whose
+  burden is worth that restore.
