@@ -149,7 +149,7 @@ impl Burdens {
         bytes_per_second: Option<u64>,
     ) -> Threshold {
         let threshold = self.threshold_of_quick_swap(cx, (announcer, race), record);
-        if cx.state().checkpoints().is_owner(record.generation) {
+        if record.members.is_empty() || cx.state().checkpoints().is_owner(record.generation) {
             return threshold;
         }
         let age = self.seen_at.get(&record.generation).map_or(Duration::ZERO, |&it| cx.now - it);
