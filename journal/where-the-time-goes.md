@@ -331,5 +331,5 @@ levels of middles. Their digests were not checked.
 - **The middles and the top were still busy 330 to 450 ms after the close,** when the shards had been done for 200.
 - **Swaps ended the race.** In both runs two replicas of three were swapped for losing, within 30 s of the load. Each
   then fetched the whole checkpoint, came back 7 to 11 s behind, and never announced an epoch. One was swapped three
-  times. So a replica that cannot roll back now runs for eight times its restore first, and swaps only for a member whose
+  times. So a replica that cannot roll back now runs for many times its restore first, and swaps only for a member whose
   burden is worth that restore.

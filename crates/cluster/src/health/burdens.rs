@@ -34,10 +34,11 @@ const LEAST_GAIN: u32 = 30;
 const SELDOM_FIRST_ONE_IN: usize = 4;
 /// Any other is interrupted only for members that have lost half of their time.
 const CRIPPLING_BURDEN: u32 = 50;
-/// A replica that cannot roll back is out of the race for its whole restore, and for longer while it catches up.
-/// So it first runs for so many restores, and a member counts only if it has so much burden for each second of one.
-const RESTORES_BETWEEN_SWAPS: u32 = 8;
-const BURDEN_A_SECOND_OF_RESTORE: f64 = 2.0;
+/// A replica that cannot roll back restores between the others' epochs, and must then catch up. That keeps it out of
+/// the race for about ten times as long as a restore at full speed would take. So such swaps are so many restores
+/// apart, and a member counts only if it has so much burden for each second of one.
+const RESTORES_BETWEEN_SWAPS: u32 = 24;
+const BURDEN_A_SECOND_OF_RESTORE: f64 = 5.0;
 
 #[derive(Default)]
 pub(super) struct Burdens {
@@ -152,7 +153,11 @@ impl Burdens {
         if record.members.is_empty() || cx.state().checkpoints().is_owner(record.generation) {
             return threshold;
         }
-        let age = self.seen_at.get(&record.generation).map_or(Duration::ZERO, |&it| cx.now - it);
+        let is_behind = |it| announcer.unfinished_in(it).next() < cx.state().open_epoch();
+        let in_the_way =
+            cx.generations().filter(|it| it.generation == record.generation || is_behind(it));
+        let started_at = in_the_way.map(|it| *self.seen_at.get(&it.generation).unwrap_or(&cx.now));
+        let age = cx.now - started_at.max().unwrap_or(cx.now);
         with_restore(threshold, restore_time(cx, record, bytes_per_second), age)
     }
 
@@ -194,7 +199,8 @@ impl Burdens {
     }
 }
 
-/// The `threshold` of a generation of that `age`, if its successor must `restore` for so long.
+/// The `threshold` of a generation whose successor must `restore` for so long. The `age` is its own, or that of a
+/// younger one that has yet to catch up.
 fn with_restore(threshold: Threshold, restore: Duration, age: Duration) -> Threshold {
     if age < (RESTORES_BETWEEN_SWAPS * restore).min(SWAP_ALONE_AFTER) {
         return Threshold::NEVER;
@@ -225,7 +231,7 @@ mod tests {
             let threshold = with_restore(losing, restore, age);
             (threshold.least_gain == 15).then_some(threshold.least_burden)
         };
-        let cases = [(100, 10), (15_000, 60), (15_000, 120), (600_000, 300)];
+        let cases = [(100, 10), (6000, 60), (6000, 144), (600_000, 300)];
         assert_eq!(cases.map(least_burden), [Some(0), None, Some(30), Some(CRIPPLING_BURDEN)]);
     }
 }
