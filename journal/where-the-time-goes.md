@@ -333,3 +333,8 @@ levels of middles. Their digests were not checked.
   then fetched the whole checkpoint, came back 7 to 11 s behind, and never announced an epoch. One was swapped three
   times. So a replica that cannot roll back now runs for many times its restore first, and swaps only for a member whose
   burden is worth that restore.
+
+## Three replicas or four
+
+Is a fourth replica worth more than eight further members in each of three? One is often away for a swap, and only the
+whole cluster has those swaps.
