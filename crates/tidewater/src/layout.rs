@@ -32,11 +32,11 @@ pub(crate) struct Layout {
     /// Workers in one replica, for good. With hundreds of hosts, each of several replicas takes one
     /// host for 8 workers [default: one for each core; or 4 a host, up to 512 and at least 1 a host;
     /// or 288 from 200 hosts with several replicas; or up to 124 on 24 to 128 hosts with three
-    /// replicas or more]
+    /// replicas, and 92 with more]
     #[arg(long, value_name = "W")]
     pub(crate) workers: Option<u32>,
     /// Copies of the computation that race on separate nodes [default: one in each zone; or 1, or 2
-    /// from 16 hosts, or 3 on 93 to 128 hosts]
+    /// from 16 hosts, or 4 on 92 to 128 hosts]
     #[arg(long, value_name = "R")]
     pub(crate) replicas: Option<u32>,
     /// Close epochs on a timer, or only on request [default: 1s]

@@ -19,11 +19,12 @@ const ENOUGH_WORKERS: u32 = 512;
 /// Of small machines, only the quickest third should be members.
 const WORKERS_ON_SMALL_MACHINES: u32 = 36 * WORKERS_PER_SMALL_MEMBER;
 
-/// So many members of 4 cores compute and save two million changes a second. Fewer were quicker at half that
-/// rate, but fell behind at all of it: see `journal/where-the-time-goes.md`.
-const ENOUGH_MEMBERS: u32 = 31;
-/// With more replicas of that size, 128 nodes would have too few spares to take the place of slow members.
-const ENOUGH_REPLICAS: u32 = 3;
+/// So many members of 4 cores compute and save two million changes a second, with enough to spare to catch up:
+/// see `journal/where-the-time-goes.md`.
+const ENOUGH_MEMBERS: u32 = 23;
+/// One may be away for a swap, and another busy saving. With more replicas of that size, 128 nodes would have too
+/// few spares to take the place of slow members.
+const ENOUGH_REPLICAS: u32 = 4;
 
 /// The replicas that suit so many machines in so many zones: see `journal/replicas.md`.
 pub fn usual_replicas(hosts: u32, zones: u32) -> u32 {
@@ -37,7 +38,9 @@ pub fn usual_replicas(hosts: u32, zones: u32) -> u32 {
 /// The workers that suit so many machines, of which nothing else is known.
 pub fn usual_workers(hosts: u32, replicas: u32) -> u32 {
     if Topology::of(hosts).limits_size_of(replicas) && !Topology::of(hosts).is_sparse() {
-        return ASSUMED_CORES * hosts.div_ceil(replicas).min(ENOUGH_MEMBERS);
+        // Fewer replicas share as many members between them.
+        let enough = (ENOUGH_REPLICAS * ENOUGH_MEMBERS).div_ceil(replicas).max(ENOUGH_MEMBERS);
+        return ASSUMED_CORES * hosts.div_ceil(replicas).min(enough);
     }
     let are_small = replicas > 1 && Topology::of(hosts).has_small_machines();
     let enough = if are_small { WORKERS_ON_SMALL_MACHINES } else { ENOUGH_WORKERS };
@@ -103,15 +106,15 @@ mod tests {
     }
 
     #[test]
-    fn by_default_about_a_hundred_machines_race_three_replicas() {
+    fn by_default_about_a_hundred_machines_race_four_replicas() {
         let layout = |(hosts, zones)| {
             let replicas = usual_replicas(hosts, zones);
             (replicas, members(hosts, hosts, replicas, usual_workers(hosts, replicas))[1])
         };
-        let clusters = [(3, 3), (48, 0), (48, 3), (93, 0), (128, 0), (128, 3), (250, 0)];
+        let clusters = [(3, 3), (48, 0), (48, 3), (92, 0), (128, 0), (128, 3), (250, 0)];
         assert_eq!(
             clusters.map(layout),
-            [(3, 1), (2, 24), (3, 16), (3, 31), (3, 31), (3, 31), (2, 36)]
+            [(3, 1), (2, 24), (3, 16), (4, 23), (4, 23), (3, 31), (2, 36)]
         );
     }
 
