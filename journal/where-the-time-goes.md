@@ -278,9 +278,9 @@ How much of a message's time in flight is ours? Spinning on idle cores, nicer wo
 thread and other rests might each shorten it. Local cores wake at once and lose no time to a host, so only virtual
 machines can tell. One replica of 20 is enough.
 
-**Next to none of it is.** In the traces of the run above, a message of records took 1.8 ms at p50 and 15 at p99 to reach
-a machine that lost no time. To one that lost 40% it took 7 to 15 ms, and 60 to 120. Each replica had three to six such
-members, and each hop of an epoch waits for the worst.
+**Next to none of it is.** In the traces of the run above, a message of records took 1.8 ms at p50 and 15 at p99 to
+reach a machine that lost no time. To one that lost 40% it took 7 to 15 ms, and 60 to 120. Each replica had three to six
+such members, and each hop of an epoch waits for the worst.
 
 [A patch](../experiments/hop-variants.patch) turned each variant on or off at random for each epoch. Two clusters ran
 220 epochs of seed 86697 at scale 0.4, with medians of 144 and 121 ms. Their digests were not checked. These are the
@@ -299,9 +299,9 @@ changes in latency by a regression, whose standard errors are 4% and 2%.
 We kept none. We had expected spinning to help most, since a halted virtual core must wait for its host.
 
 **Relays were ours.** Two or three of a writer's eight relays were usually machines that lost 40 to 60%. A relay was
-passed over at twice the median time, but those that had been passed over counted towards that median. It now goes at one
-and a half times the lower quartile. Closing took 120 ms at p50 and 239 at p90 in the run above, and 77 and 102 in the next
-with that layout. Those were other machines and another seed, so the gain is not isolated.
+passed over at twice the median time, but those that had been passed over counted towards that median. It now goes at
+one and a half times the lower quartile. Closing took 120 ms at p50 and 239 at p90 in the run above, and 77 and 102 in
+the next with that layout. Those were other machines and another seed, so the gain is not isolated.
 
 ## Small replicas and many spares
 
