@@ -18,7 +18,7 @@ giant's smallest members come from a cache for each segment, which follows the b
 
 ## What the timing showed
 
-[performance.md](../docs/performance.md#beside-a-fraud-team) has the final figures. [Later work](reads-beside-epochs.md)
+[A later table](earlier-figures.md#beside-a-fraud-team) has the final figures. [Later work](reads-beside-epochs.md)
 has an entry of its own. These were the steps, on four busy cores at scale 0.02 unless it says otherwise.
 
 | Finding | Change | Effect by itself |
