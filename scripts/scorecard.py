@@ -196,7 +196,8 @@ def keep_worst(worst: Figures, figures: Figures) -> None:
 
 def worst_figures(options: argparse.Namespace) -> dict[str, Figures]:
     """By shape. As many runs go side by side as the machine has cores for."""
-    runs = [(shape, seed) for shape in options.shapes for seed in (options.seeds if shape == "ordinary" else [1])]
+    seeds = {"ordinary": options.seeds, "team": options.team_seeds}
+    runs = [(shape, seed) for shape in options.shapes for seed in seeds.get(shape, [1])]
     worst: dict[str, Figures] = {shape: {} for shape in options.shapes}
     steps: list[Callable[[argparse.Namespace, str, int, int], Figures]] = [measure, count]
     with ThreadPoolExecutor(max(1, len(os.sched_getaffinity(0)) // (options.nodes * options.cores))) as pool:
@@ -239,6 +240,7 @@ def parse() -> argparse.Namespace:
     add("--short", action="store_true", help="use smaller sizes, and two seeds in place of five")
     add("--shapes", nargs="+", default=["ordinary", "payments", "identity-skewed", "team"])
     add("--seeds", nargs="+", type=int, help="of `ordinary`; fresh by default")
+    add("--team-seeds", nargs="+", type=int, default=[1], help="of `team`; the figures in brackets are of seed 1")
     add("--scale", type=float, help="of the nodes' load")
     add("--team-scale", type=float, help="the same for `team`")
     add("--count-scale", type=float, help="of the counted runs")
