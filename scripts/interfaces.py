@@ -1,12 +1,12 @@
 #!/usr/bin/env python3
 """Times each way to send rows and to read answers, over HTTP, by the command and from Python, on three local nodes.
 
-    pip install ./python pyarrow scipy
+    pip install ./python pyarrow numpy
     scripts/interfaces.py target/release/tidewater --rows 1000 1000000
 
 The seed draws payments, whose customers share devices and cards unevenly. Each way of sending gets ids of its own, and
 is timed until its rows are announced. A read is timed on the idle cluster, and its cell is the median / the worst.
-Ring sizes are checked against SciPy's. Every time is in ms.
+Ring sizes are checked against a union-find. Every time is in ms.
 """
 
 import argparse
@@ -16,7 +16,7 @@ import statistics
 import subprocess
 import tempfile
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
@@ -32,11 +32,24 @@ import pyarrow.csv
 import pyarrow.parquet
 import tidewater
 import urllib3
-from scipy.sparse import coo_array
-from scipy.sparse.csgraph import connected_components
 
 MAPPING = "customer:customer=device:device,card:card"
 BATCH_ROWS, CONNECTIONS = 8000, 8
+
+
+def ring_sizes(accounts: int, links: Iterable[tuple[int, int]]) -> Any:
+    parent = list(range(accounts))
+
+    def root(account: int) -> int:
+        while parent[account] != account:
+            parent[account] = parent[parent[account]]
+            account = parent[account]
+        return account
+
+    for one, other in links:
+        parent[root(one)] = root(other)
+    rings = np.array([root(it) for it in range(accounts)])
+    return np.bincount(rings)[rings]
 
 
 class Payments:
@@ -48,9 +61,8 @@ class Payments:
         shared = (size * draw.random(size) ** draw.uniform(3, 6)).astype(int)
         self.device = np.where(draw.random(size) < draw.uniform(0.2, 0.5), shared, self.customer)
         self.card = np.where(draw.random(size) < 0.05, draw.integers(size, size=size), self.customer)
-        ends = np.tile(self.customer, 2), np.concatenate([self.device + size, self.card + 2 * size])
-        self.ring = connected_components(coo_array((np.ones(2 * size), ends), shape=(3 * size, 3 * size)))[1]
-        self.size = np.bincount(self.ring)[self.ring]
+        others = np.concatenate([self.device + size, self.card + 2 * size])
+        self.size = ring_sizes(3 * size, zip(self.customer.tolist() * 2, others.tolist(), strict=True))
 
     def table(self, kind: str, prefix: str) -> pa.Table:
         def ids(column: str, written_kind: bool) -> pa.Array:
