@@ -235,8 +235,14 @@ def time_reading(cluster: Cluster, payments: Payments) -> None:
             lambda it: command("ring", it, f"--limit={sizes.max()}"),
             lambda it: list(client.members(client.ring(it))),
         )
-    evidence = [lambda it: http(f"rings/{it}/evidence"), lambda it: command("evidence", it), client.evidence]
-    row("Evidence of a small ring", small, *evidence)
+
+    row(
+        "Evidence of a small ring",
+        small,
+        lambda it: http(f"rings/{it}/evidence"),
+        lambda it: command("evidence", it),
+        client.evidence,
+    )
     row(
         "The 100 largest rings",
         [100] * 5,
