@@ -186,7 +186,7 @@ def row(name: str, cases: Sequence[Any], *ways: Callable[[Any], object]) -> None
 def time_reading(cluster: Cluster, payments: Payments) -> None:
     client, http, command = cluster.client, cluster.http, cluster.command
     customers = np.random.default_rng(0).permutation(np.unique(payments.customer))
-    sizes = payments.size[customers]
+    sizes, epoch = payments.size[customers], client.status()["announced_epoch"]
 
     def names(numbers: Any) -> list[str]:
         return [f"customer:links-http-{it}" for it in numbers]
@@ -225,13 +225,13 @@ def time_reading(cluster: Cluster, payments: Payments) -> None:
     def pages(path: str) -> None:
         page = json.loads(http(path))
         while page["next"]:
-            page = json.loads(http(f"{path}&{urlencode({'epoch': page['epoch'], 'after': page['next']})}"))
+            page = json.loads(http(f"{path}&{urlencode({'after': page['next']})}"))
 
     for name, cases in [("a small ring", small), (f"a ring of {sizes.max()}", large[:3])]:
         row(
             f"Members of {name}",
             cases,
-            lambda it: pages(f"rings/{it}/members?limit=10000"),
+            lambda it: pages(f"rings/{it}/members?limit=10000&epoch={epoch}"),
             lambda it: command("ring", it, f"--limit={sizes.max()}"),
             lambda it: list(client.members(client.ring(it))),
         )
@@ -251,10 +251,9 @@ def time_reading(cluster: Cluster, payments: Payments) -> None:
         lambda it: client.rings(limit=it),
     )
     client.send([(it, True) for it in anyone], input="flags")
-    epoch = cluster.announce()
     row(
         f"Alerts of {len(anyone)} new flags",
-        [epoch] * 3,
+        [cluster.announce()] * 3,
         lambda it: pages(f"alerts/{it}?limit=10000"),
         lambda it: command("alerts", f"--from={it}", "--count=1"),
         lambda it: next(client.alerts(it)),
