@@ -24,10 +24,10 @@ With text ids, kinds, sightings and a hub limit all in use, a change takes 1.6 t
 times the memory. That is from two runs of `cargo run --release --example inputs -- 3000000 4 text sightings limit` on
 four busy cores. A node with a budget under 1 GiB needs about a fifth more CPU.
 
-A [keyed link](../docs/keys.md) takes about 240 bytes more than one of `links`, in two runs of that example with `keyed`.
-Loading 2M of them took a node about 7 µs of CPU each, against 4, in one run each through HTTP, `load` and Python. Room
-is also kept for a floor that removes them all, so three nodes of 512 MiB took 415,000 separate pairs, against
-1,795,000.
+A [keyed link](../docs/keys.md) takes about 240 bytes more than one of `links`, in two runs of that example with
+`keyed`. Loading 2M of them took a node about 7 µs of CPU each, against 4, in one run each through HTTP, `load` and
+Python. Room is also kept for a floor that removes them all, so three nodes of 512 MiB took 415,000 separate pairs,
+against 1,795,000.
 
 **One machine of 32 cores keeps up with `payments` at scale 1.** In one run with
 `--nodes 1 --cores 29 --scale 1 --memory 120GiB --epochs 45`, it loaded in 192 s and peaked at 80 GiB. Latency was 115
