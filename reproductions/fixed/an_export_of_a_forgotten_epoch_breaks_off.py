@@ -18,6 +18,8 @@ ASKED = EPOCHS if "--control" in sys.argv else 5
 for _ in range(3):
     with Cluster(1, "--workers", 8, "--keep-bytes", "1MiB") as cluster:
         cluster.put(csv(((account, "true") for account in range(10_000, 10_200)), "account,value"), "flags")
+        # A first load would be spread evenly.
+        cluster.finish(cluster.put(csv((account, account + 1, 1) for account in range(20_000, 20_400, 2))))
         cluster.put(csv((1, account, 1) for account in range(2, 1000)))
         for epoch in range(EPOCHS + 1):
             cluster.finish(cluster.put(csv((1, account, (-1) ** epoch) for account in range(2, 1000))))
