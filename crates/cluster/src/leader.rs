@@ -124,6 +124,7 @@ impl Leader {
             straggler.as_ref().map(|it| it.node),
             failed.keys().copied().collect(),
         );
+        survey.has_long_replay = unsaved.is_pressed();
         if let Some((replica, how)) = self.scheduler.move_of_owner(cx, announcer, space, unsaved) {
             let threshold = &mut survey.replicas[replica as usize].threshold;
             match how {

@@ -136,23 +136,29 @@ fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
     assert!(figures.worst(&[Step::Apply]) <= Duration::from_millis(100), "{figures:#}");
 }
 
-/// The fault comes with a minute of epochs unsaved.
-fn recover_with_a_minute_unsaved(slowdown: u32) {
-    let flags = "--machines 16 --epochs 60 --full-saves --await-saves --freeze";
-    let stall = run_long(&format!("{flags} --slowdown {slowdown}"), 355, 470).stall.unwrap();
+/// The fault comes with so many `epochs` unsaved.
+fn recover_with_unsaved(epochs: u32, slowdown: u32) {
+    let flags = "--machines 16 --full-saves --await-saves --freeze";
+    let flags = format!("{flags} --epochs {epochs} --slowdown {slowdown}");
+    let stall = run_long(&flags, 355, 470).stall.unwrap();
     assert!(stall <= Duration::from_secs(30), "the recovery is late: {stall:?}");
 }
 
 #[test]
 fn slow_machines_recover_in_time_with_a_minute_of_epochs_unsaved() {
-    recover_with_a_minute_unsaved(5);
+    recover_with_unsaved(60, 5);
+}
+
+#[test]
+fn slower_machines_recover_in_time_with_a_minute_of_epochs_unsaved() {
+    recover_with_unsaved(60, 6);
 }
 
 /// These machines spend most of their time on packets, which the estimate of a replay leaves out.
 #[test]
 #[should_panic(expected = "the recovery is late")]
 fn known_bug_machines_that_are_busy_with_packets_replay_for_longer_than_is_estimated() {
-    recover_with_a_minute_unsaved(6);
+    recover_with_unsaved(80, 6);
 }
 
 /// A checkpoint of this size takes minutes to simulate for each epoch, so none is taken.

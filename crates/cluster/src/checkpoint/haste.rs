@@ -10,7 +10,7 @@ use std::time::Duration;
 use crate::timing::{LONGEST_QUEUE, SHORTEST_QUEUE};
 
 /// The shares of the limit on unsaved work at which the queue is shortest, and longest.
-const PRESSED_FROM: f64 = 0.25;
+pub(super) const PRESSED_FROM: f64 = 0.25;
 pub(super) const HURRIED_FROM: f64 = 0.75;
 
 /// The queue that a checkpoint may keep outside the idle window, at this share of the limit.

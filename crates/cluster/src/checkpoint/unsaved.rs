@@ -19,7 +19,7 @@ use tidewater_ledger::{Availability, Cut, GenerationRecord};
 use tidewater_progress::{Epoch, Generation};
 
 use super::cost::{is_haste_futile, restore_time};
-use super::haste::HURRIED_FROM;
+use super::haste::{HURRIED_FROM, PRESSED_FROM};
 use super::recovery_cost::{Pace, RecoveryCost, Took, is_leader};
 use super::speed::{Speed, weight_with_input};
 use crate::announce::Announcer;
@@ -400,6 +400,11 @@ impl UnsavedWork {
     /// Whether a recovery has no time for more.
     pub fn is_at_limit(&self) -> bool {
         self.share_of_limit > 1.0 || self.wait.stopped_at.is_some()
+    }
+
+    /// Whether the unsaved work is a good part of what a recovery has time for.
+    pub fn is_pressed(&self) -> bool {
+        self.share_of_limit > PRESSED_FROM
     }
 
     /// Whether the next checkpoint comes before all else.

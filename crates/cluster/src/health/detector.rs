@@ -381,6 +381,7 @@ impl FailureDetector {
             poor_links: self.reports(cx).map(|it| it.poor_links()).unwrap_or_default(),
             straggler,
             failed_checkups,
+            has_long_replay: false,
             has_unreadable: may_have_lost || cx.state().unreadable_blobs() > 0,
             wanted: wanted as usize,
             replicas: (0..wanted.max(cx.places_in_use())).map(running).collect(),

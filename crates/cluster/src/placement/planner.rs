@@ -2,8 +2,8 @@
 //!
 //! Each replica has a *home*: its share of the nodes. That is [its zone](super::homes). Without zones, that of
 //! replica `r` of `R` is at first the nodes whose id is `r` modulo `R`. A replica that has lost too much of its home stops, and the others carry on
-//! undisturbed. If none is left, a single replica runs on every node that remains. With one replica, only
-//! that applies. When it is split up again without zones, it keeps as many of its members as it can.
+//! undisturbed. If none is left, or the last must start again with a long replay, a single replica runs on every
+//! node that remains. With one replica, only that applies. When it is split up again without zones, it keeps as many of its members as it can.
 //!
 //! In a large cluster a replica takes [only some](super::size) of the nodes that it could have.
 
@@ -87,6 +87,8 @@ pub(crate) struct Survey {
     /// works may then hold the last copy, and no successor could be started, so it is not ended for
     /// any gain in speed or balance.
     pub has_unreadable: bool,
+    /// Whether so much is unsaved that a recovery should have every node that it can get.
+    pub has_long_replay: bool,
     /// How many replicas there are to be. Any further `replicas` are left from a time when there were more.
     pub wanted: usize,
     pub replicas: Vec<Running>,
@@ -443,7 +445,8 @@ impl Survey {
                 mixed.layout(sound, &Vec::from_iter(trusted.iter().chain(&suppressed).map(fit))),
             );
         }
-        if let Some(homes) = self.homes(&trusted, &suppressed) {
+        let homes = self.homes(&trusted, &suppressed);
+        if let Some(homes) = homes.filter(|it| !self.needs_every_node(it, &trusted, partitioned)) {
             return Some(homes);
         }
         // The state is only promised to fit on a majority, so flap damping gives way to reach one. If a
@@ -458,6 +461,23 @@ impl Survey {
         let mut layout = vec![BTreeSet::new(); self.replicas.len()];
         layout[0].extend(trusted);
         Some(layout)
+    }
+
+    /// Whether these `homes` would leave a long recovery to one replica, while `trusted` nodes stood idle. Those
+    /// may hold the checkpoint's workers in memory, and no sound replica would be disturbed.
+    fn needs_every_node(
+        &self,
+        homes: &[BTreeSet<NodeId>],
+        trusted: &[NodeId],
+        partitioned: &BTreeSet<NodeId>,
+    ) -> bool {
+        let mut viable = homes.iter().filter(|home| !home.is_empty());
+        let mut running = self.replicas.iter().filter(|it| !it.members.is_empty());
+        self.has_long_replay
+            && trusted.len() > self.voters() / 2
+            && viable.next().is_some_and(|home| trusted.iter().any(|it| !home.contains(it)))
+            && viable.next().is_none()
+            && running.all(|it| self.fault(it, partitioned).is_some())
     }
 
     /// The nodes of a replica's `home` that should be its members, given its generation if that is `sound`.

@@ -34,6 +34,7 @@ fn settled_on(nodes: usize, replicas: usize, most_members: usize) -> Survey {
         poor_links: BTreeSet::new(),
         straggler: None,
         failed_checkups: BTreeSet::new(),
+        has_long_replay: false,
         has_unreadable: false,
         most_members,
         mixed: None,
@@ -70,6 +71,21 @@ fn just_back(mut survey: Survey, nodes: &[usize]) -> Survey {
     settle(&mut survey);
     set(&mut survey, nodes, Presence::Present);
     survey
+}
+
+#[test]
+fn a_long_recovery_gets_every_node_that_is_left_unless_a_replica_is_sound() {
+    let members_after = |gone: &[usize], has_long_replay| {
+        let mut survey = Survey { has_long_replay, ..settled(16, 2) };
+        set(&mut survey, gone, Presence::Gone);
+        settle(&mut survey);
+        Vec::from_iter(survey.replicas.iter().map(|it| it.members.len()))
+    };
+    assert_eq!(members_after(&[0, 2, 1, 3, 5, 7, 9], false), [6, 0]);
+    assert_eq!(members_after(&[0, 2, 1, 3, 5, 7, 9], true), [9, 0]);
+    assert_eq!(members_after(&[1, 3, 0, 2, 4, 6, 8], true), [9, 0]);
+    assert_eq!(members_after(&[1, 3, 5, 7, 9], true), [8, 0]);
+    assert_eq!(members_after(&[0, 1], true), [7, 7]);
 }
 
 #[test]
