@@ -19,9 +19,9 @@ that it hears of, and compares the digests of the rest.
 
 - **Fixed homes.** Nodes are dealt to replicas by id. Balancing the survivors across replicas would
   restart the healthy replica at the very moment that it is needed.
-- **Stop, don't merge.** A replica with under three quarters of its home stops, and its nodes idle. Only
-  when none can run are all the survivors made into one. The three quarters is a guess at how much
-  spare memory an operator leaves.
+- **Stop, don't merge.** A replica with under three quarters of its home stops, and its nodes idle. Only when none can
+  run, or [the last has a long recovery ahead](bugs/a-long-recovery-left-survivors-idle.md), are all the survivors made
+  into one. The three quarters is a guess at how much spare memory an operator leaves.
 - **One checkpoint for all.** Any replica restores from it. At first the one furthest ahead saved it, which between
   epochs is a tie, and so was nearly always the last. If the other had a slow machine, both were handicapped. Now the
   one that was first in the fewest of the last 32 epochs saves, if it keeps up. Sealing trims the ledger, so it waits up

@@ -79,6 +79,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-leaders-own-uploads-depose-it](a-leaders-own-uploads-depose-it.md) | A leader's own uploads can depose it |
 | [a-leaders-racing-clock-stopped-all-commits](a-leaders-racing-clock-stopped-all-commits.md) | A leader's racing clock stopped all commits |
 | [a-long-list-of-ignored-accounts-was-refused](a-long-list-of-ignored-accounts-was-refused.md) | A list of 300 ignored accounts was refused for good |
+| [a-long-recovery-left-survivors-idle](a-long-recovery-left-survivors-idle.md) | A long recovery left a third of the survivors idle |
 | [a-passed-snapshot-removed-nothing-in-silence](a-passed-snapshot-removed-nothing-in-silence.md) | A snapshot that a change had passed removed nothing, in silence |
 | [a-plan-miscounted-its-probes](a-plan-miscounted-its-probes.md) | A segment could believe that it had probed all its links out |
 | [a-probe-was-left-behind](a-probe-was-left-behind.md) | A probe was withdrawn twice, and another never |

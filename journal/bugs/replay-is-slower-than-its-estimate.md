@@ -35,4 +35,7 @@ reach 60 unsaved epochs. So no limit can pass both it and the test below. Only a
 **With ghosts** these machines recover in 26.0 s, and save in 53 epochs. The estimate is as wrong as it was: machines
 six and seven times as slow take 42.7 and 48.9 s, with 62 epochs unsaved. Both tests now have the first.
 
+**Since [all survivors share a long recovery](a-long-recovery-left-survivors-idle.md),** machines six times as slow take
+27.6 s with a minute unsaved, and 30.9 s with 80 epochs. The test below has the latter.
+
 **Test.** `known_bug_machines_that_are_busy_with_packets_replay_for_longer_than_is_estimated`
