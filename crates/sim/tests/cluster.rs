@@ -97,7 +97,7 @@ fn every_promise_holds_when_workers_have_started_on_closes_that_are_then_lost() 
 
 #[test]
 fn every_promise_holds_when_batches_that_were_forecast_are_held_up() {
-    let arguments = Arguments { guesses: true, forecasts: true, sparse: true, ..first_seeds(24) };
+    let arguments = Arguments { guesses: true, forecasts: true, sparse: true, ..first_seeds(96) };
     let (failures, coverage) = explore(&arguments, None);
     assert_eq!(failures, []);
     assert!(coverage.runs_with("forecasts upset") >= 4);
