@@ -69,7 +69,9 @@ pays nothing. **None of this has run on real machines.**
 With 3 replicas of 31, `--weight 256` and seed 4, the survivors went from 14 epochs behind to 6, and then back to 14.
 Input waited for 14 s of the first 55, or for 10 s with delegates. Every replica then had a member that lost 50 to 68%
 of its time, since few spares were left. The simulator gives such a machine 33 MB a second for all that it sends and
-receives, and real ones sent 50 beside their work. That was before the second level of middles.
+receives, and real ones sent 50 beside their work.
+With the second level of middles, it was still 13 epochs behind after 73 s. Smaller replicas, which leave more spares,
+have not been tried.
 
 ## Not taken
 
