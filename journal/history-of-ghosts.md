@@ -113,6 +113,26 @@ The load and seed are the same, with 8 workers on a busy machine. Each cell is t
 - **The exports are still slow.** An account's ring is a cache miss away, in its tree, where a segment had it at hand.
   A cache of recent trees gained nothing that we could measure, and nor did a radix sort of the far ends.
 
+### A stall beside readers, and the members of a large ring
+
+In `scripts/readers-bench.sh payments 0.05 10 20000` one epoch took 600 to 730 ms, and look-ups had a p99 of 305 to 518.
+We suspected an export, but no reader was at fault. Epoch 27 renames the giant, which has flags by then. The list of its
+smallest accounts is cached by name, so that epoch and the next walked all its trees under the shard's lock. So did the
+epoch that first flagged it.
+
+Now a part with one in 16 of a worker's slots gets its list from a scan in order, which finds the ring only of ids that
+are small enough. Tests compare each such list with the walk. On 8 workers, with 2,000 look-ups a second, finding those
+accounts fell from 12.0 s of CPU in the run to 0.1, and the epoch that brings the flags from 1,625 ms to 251. The machine
+had up to seven times as many busy threads as cores, so we have no figure for the look-ups. A giant's part that is
+smaller than that is still walked, and the scan is still one step.
+
+**The members of a large ring remain a miss.** 338,000 in pages of 10,000 take 4.4 s, against 0.9 with segments. Each
+page copies every slot of every worker once, where segments skipped the blocks that had no part of the ring.
+[A patch](../experiments/members-in-parts.patch) filters with no branch, and narrows the ids after each 16,384 slots.
+It cut the CPU from 4.2 s to 2.7 on an idle cluster, for a ring that was loaded first, which is its best case. It also
+makes up to four times as many passes over the open journal, and we did not time that under load. So it is left out.
+The cure is for one scan to serve many pages.
+
 ## Wrong guesses
 
 - We counted two or three slots a change. Moves and ghosts make it four to six.

@@ -17,6 +17,8 @@ use crate::trail::ring_at_home;
 
 /// Fewer accounts are read whole each time. In tests nearly all get a list.
 const LISTED_FROM: usize = if cfg!(debug_assertions) { 3 } else { 4096 };
+/// For a part of one in so many of a worker's slots, a scan of them all is quicker than a walk of its trees.
+const SCANNED_ONE_IN: u64 = 16;
 /// A list is dropped if it is not read for so many epochs.
 const KEPT_EPOCHS: u64 = 16;
 
@@ -59,6 +61,19 @@ impl List {
     fn of(slots: &[Slot], count: usize, epoch: Epoch, shard: &Shard) -> Self {
         let members = slots.iter().map(|&it| with_id(it, shard)).collect();
         let mut list = Self { members, complete_to: u64::MAX, room: 4 * count, read_in: epoch };
+        list.tidy();
+        list
+    }
+
+    /// Reads every slot in order, and finds the ring only of those that could enter the list.
+    fn by_scan(ring: u64, count: usize, epoch: Epoch, shard: &Shard) -> Self {
+        let mut list = Self::of(&[], count, epoch, shard);
+        for (id, slot) in (1..shard.forest.graph().len()).map(|it| with_id(it, shard)) {
+            if id <= list.complete_to && ring_at_home(slot, shard) == Some(ring) {
+                list.members.push((id, slot));
+                (list.members.len() > list.room).then(|| list.tidy());
+            }
+        }
         list.tidy();
         list
     }
@@ -186,11 +201,20 @@ impl Solved {
         if is_large && let Some(found) = self.read(ring, Some(id), wanted, shard) {
             return found;
         }
-        // A ring that has kept its name and changed its size has no rest, so its parts are all of it.
-        if is_large && old.is_some_and(|old| old.id == ring.id && old != ring) {
+        let list = if is_large && SCANNED_ONE_IN * accounts >= shard.forest.graph().len().into() {
+            let list = List::by_scan(ring.id, wanted.0, self.epoch, shard);
+            debug_assert!(self.agrees_with_a_walk(&list, id, shard));
+            Some(list)
+        } else if is_large && old.is_some_and(|old| old.id == ring.id && old != ring) {
+            // A ring that has kept its name and changed its size has no rest, so its parts are all of it.
             let parts = self.parts().settled().iter().filter(|it| it.ring == ring);
             let slots = Vec::from_iter(parts.flat_map(|it| self.slots(it.id, shard)));
-            self.lists.insert(ring.id, List::of(&slots, wanted.0, self.epoch, shard));
+            Some(List::of(&slots, wanted.0, self.epoch, shard))
+        } else {
+            None
+        };
+        if let Some(list) = list {
+            self.lists.insert(ring.id, list);
             if let Some(found) = self.read(ring, Some(id), wanted, shard) {
                 return found;
             }
@@ -198,6 +222,15 @@ impl Solved {
         let mut members = self.members(id, shard);
         members.retain(|&it| it <= wanted.1);
         members
+    }
+
+    /// Whether a list has just those accounts of a part that a walk of its trees finds, as far as the list goes.
+    fn agrees_with_a_walk(&self, list: &List, id: PartId, shard: &Shard) -> bool {
+        let mut walked = self.members(id, shard);
+        walked.retain(|&it| it <= list.complete_to);
+        walked.sort_unstable();
+        let is_in_part = |slot| self.parts().of_slot(shard, slot) == Some(id);
+        list.read((usize::MAX, list.complete_to), is_in_part) == Some(walked)
     }
 
     /// The smallest of a ring that are in this `part`, or in none, if its list can tell.
