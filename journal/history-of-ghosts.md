@@ -122,9 +122,9 @@ epoch that first flagged it.
 
 Now a part with one in 16 of a worker's slots gets its list from a scan in order, which finds the ring only of ids that
 are small enough. Tests compare each such list with the walk. On 8 workers, with 2,000 look-ups a second, finding those
-accounts fell from 12.0 s of CPU in the run to 0.1, and the epoch that brings the flags from 1,625 ms to 251. The machine
-had up to seven times as many busy threads as cores, so we have no figure for the look-ups. A giant's part that is
-smaller than that is still walked, and the scan is still one step.
+accounts fell from 12.0 s of CPU in the run to 0.1, and the epoch that brings the flags from 1,625 ms to 251. The
+machine had up to seven times as many busy threads as cores, so we have no figure for the look-ups. A giant's part that
+is smaller than that is still walked, and the scan is still one step.
 
 **The members of a large ring remain a miss.** 338,000 in pages of 10,000 take 4.4 s, against 0.9 with segments. Each
 page copies every slot of every worker once, where segments skipped the blocks that had no part of the ring.
