@@ -241,9 +241,11 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [settling-the-manual](settling-the-manual.md) | Where the text was wrong we mended it, and where the product is, we listed a known issue. |
 | [shapes-from-the-seed](shapes-from-the-seed.md) | The shapes `ordinary` and `team` draw their structure from the seed, so a figure is the worst of several graphs that nobody has seen. |
 | [simulating-the-cluster](simulating-the-cluster.md) | Run the shipping node through storms of faults, heal only a bare majority, and judge by what clients were told. |
+| [size-of-the-code](size-of-the-code.md) | From 0.5 to 0.6 the crates grew by 16%, in lines and in named constants. None shrank, though each redesign was meant to remove the rules that it replaced. |
 | [small-machines](small-machines.md) | Find what limits a cluster of 250 machines that have one core each. |
 | [suspicions](suspicions.md) | Not a decision: what was only suspected, or seen once, at cef0337, and what came of it. |
 | [test-time](test-time.md) | Compile the product once for all the tests. A cold run on two cores still takes 21 minutes. |
+| [timing-0.6](timing-0.6.md) | On five fresh `ordinary` seeds a change takes 8 to 15 µs, against an aim of 6. Seven awkward shapes and three large reads are slower than in 0.5, and `team` is far from its aims. |
 | [traced-runs](traced-runs.md) | Find which machines, queues and waits make an epoch late on the target's cluster. |
 | [unseen-workloads](unseen-workloads.md) | Try 31 workloads that the job was not tuned on. Chains were fixed; a lost anchor is still slow. |
 | [weakened-tests](weakened-tests.md) | A second reader checks each test that a change has altered, and restores any that has become weaker. |

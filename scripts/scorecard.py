@@ -46,7 +46,7 @@ TEAM_CLUSTER = ["--ids=text", "--kinds=customer,card,device,ip"]
 #: At its usual rate, so small a team would send at most 1,000 rows in an epoch.
 TEAM_RATE = "--rate=50"
 
-#: Each figure's name, its heading and its floor. `docs/performance.md` works the floors out.
+#: Each figure's name, its heading and its floor. `journal/timing-0.6.md` works the floors out.
 FIGURES = [
     ("cpu_us", "CPU for a change, µs", "0.9"),
     ("job_bytes", "Bytes sent for a change: the job", "34"),

@@ -24,7 +24,7 @@ from typing import Any
 import machine_samples
 from machine_samples import Sample
 
-# The floors of docs/performance.md.
+# The floors of journal/timing-0.6.md.
 CHANGE_SECONDS, LOADED_ROW_SECONDS, ROW_BYTES = 0.9e-6, 0.4e-6, 17
 # An entry of the log takes a request, a proposal, an append, its answer and a commit. The job takes 5 hops.
 HOPS, SYNCS = 5 + 5 + 5, 2
