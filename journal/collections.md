@@ -17,7 +17,7 @@ change, and shared nothing with a `join`.
 | **A hash map from key to sorted entries, in keyed state** | Increments, rollback and placement exist already. Nothing is merged later. | A cache miss for each key, and an allocation for each key that has several entries |
 
 Only the second was built inside the engine. It was then measured against stock differential, which stands in for the
-first: [the figures](../docs/performance.md#collections-beside-differential-dataflow). Epochs of the three graph jobs
+first: [the figures](earlier-figures.md#collections-beside-differential-dataflow). Epochs of the three graph jobs
 take a third to a fifth of the time. We did not measure how much of that each choice below gains by itself.
 
 - **Epochs run one at a time,** so an entry needs no epoch, and changes cancel as they are added. After 60 epochs of

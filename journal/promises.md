@@ -35,7 +35,7 @@ code it ran on, and what it left out.
 | P7 | Once faults stop and any majority can reach each other, stalled epochs complete within 30 s, with no operator. | **Broken** by work that a recovery repeats, by tight disks, by some patterns of poor links, by a thin link, by frozen workers, and by a fork during a growth. |
 | P8 | A node that comes back with an old or empty disk catches up before it votes or answers. No node names a "latest epoch" older than one a client had before it started. | **Broken** by restores without a trace. |
 | P9 | *Target:* 99% of epochs are announced within 300 ms of closing, at 2M changes a second among 400M accounts on 128 machines, with hot accounts and slow workers. | Not exercised by this check. [The benchmark meets it](traced-runs.md#what-the-seventh-says), with no worker slowed on purpose. |
-| P10 | *Target:* works on up to 1,000 machines, without progress traffic growing as workers squared. | Not exercised. [Shown only in the simulator](../docs/performance.md#simulated-clusters). |
+| P10 | *Target:* works on up to 1,000 machines, without progress traffic growing as workers squared. | Not exercised. [Shown only in the simulator](earlier-figures.md#simulated-clusters). |
 | P11 | Sending an id again, to any node, gives the same reply and applies nothing twice. Sequences may skip and come in any order. | Held. |
 | P12 | The same id with other rows gets `409 batch-conflict`; only one version is applied. | Held. |
 | P13 | A pinned batch joins its epoch or none. Up to 20 ahead is taken; further gets `epoch-ahead`. | Held. |

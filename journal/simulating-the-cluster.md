@@ -114,7 +114,7 @@ machines and on 120 seeds of 128. None failed, and the slowest took 16.1 s.
 - A process that dies, leaving writes unsynced, on a machine that loses power later. Here every crash is a loss of
   power.
 - Runs of 1,000 machines are on the same code but cost minutes each, so there are few.
-  [Scaling](../docs/performance.md#simulated-clusters) has them.
+  [Scaling](earlier-figures.md#simulated-clusters) has them.
 
 ## Using it
 
