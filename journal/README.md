@@ -228,7 +228,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [late-epochs](late-epochs.md) | Take the ledger's snapshots just after an announcement, and send each vote with its last batch. Leave the close and the announcement as they are. |
 | [latency-guard](latency-guard.md) | The real nodes run the real job on a small graph in virtual time, with each record charged as many. |
 | [measuring-latency](measuring-latency.md) | Fix every due instant in advance, and let skew count against us. |
-| [outside-check-of-0.6](outside-check-of-0.6.md) | In 46 runs with 300 faults on one machine, an independent test found no lost batch and no wrong answer. Input was once refused for 122 s, for no known cause. The last runs were on the code of 1060742d. |
+| [outside-check-of-0.6](outside-check-of-0.6.md) | In 59 runs with 380 faults on one machine, an independent test found no lost batch and no wrong answer. Input was once refused for 122 s, for no known cause. The last twelve runs were on the code of 52e20baa. |
 | [outside-check-of-ghosts](outside-check-of-ghosts.md) | In 28 runs with 197 faults on one machine, an independent test found no lost batch and no wrong answer. It found a load that took nodes past their memory, which is now refused in time. The last six runs were on the code of f13974cd. |
 | [outside-check-of-jobs-and-files](outside-check-of-jobs-and-files.md) | In 71 runs with 404 faults on one machine, and one run on 16, no acknowledged batch was lost and no answer was wrong. Promise 5 was broken twice on the 16 machines. The check used only the documents and programs. |
 | [outside-check-of-rollbacks-and-alerts](outside-check-of-rollbacks-and-alerts.md) | In 33 runs with 398 faults, no acknowledged batch was lost, and no digest or ring was wrong. The check found three bugs, which are now fixed. One of them lost alerts on their way to Kafka. The check used only the documents and the program, without the source. Its last runs were on dd19842b. |

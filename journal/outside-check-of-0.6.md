@@ -1,7 +1,7 @@
 # An outside check of release 0.6
 
-**Measuring and testing.** In 46 runs with 300 faults on one machine, an independent test found no lost batch and no
-wrong answer. Input was once refused for 122 s, for no known cause. The last runs were on the code of 1060742d.
+**Measuring and testing.** In 59 runs with 380 faults on one machine, an independent test found no lost batch and no
+wrong answer. Input was once refused for 122 s, for no known cause. The last twelve runs were on the code of 52e20baa.
 
 ## What was checked
 
@@ -9,40 +9,42 @@ The workloads and the model are those of [the last check](outside-check-of-ghost
 epochs ahead, put back old copies of disks, fill disks, slow members, and go on from a restored backup. Two new
 workloads have colliding text ids, and contradicting rows on a timer.
 
-The clusters had 1 to 124 workers, among them 24, 60, 64, 80 and 96, and up to 780,000 links. They had 3 to 36 nodes and
-one to three replicas, and some had three zones. Nodes were killed, also all at once and in a save or a recovery. They
-were paused, cut off and wiped.
+The clusters had 1 to 124 workers, among them 24, 60, 64, 80, 92 and 96, and up to 780,000 links. They had 3 to 36 nodes
+and one to three replicas, and some had three zones. Nodes were killed, also all at once and in a save or a recovery.
+They were paused, cut off and wiped.
 
 | Promise | How it was checked | Count |
 |---|---|--:|
-| An acknowledged batch is kept, and each output is right | Each epoch's digest equals the model's. Most runs also had sightings, keyed links, flags and limits. | 9,267 epochs |
-| Announcements come in order, after their close, and are never contradicted | Every node's stream agrees, also when it is read again. | 261 faults |
-| Reads are exact as of their epoch, present or past | Look-ups, members, links, paths, evidence, rings, hubs, alerts, feeds and exports of the large graphs | 26,056 reads |
-| Folders of release 0.5 convert whole | By `upgrade`, `upgrade --rolling` and `node --upgrade`, with 6, 64 and 124 workers, and nodes killed meanwhile | 5 runs |
-| A backup goes on as the cluster would have | It is restored to one node, which gets more input. | 5 runs |
-| Colliding ids get the documented codes | Two ids with one first choice come, lapse and return, through five inputs. | 230 second choices |
-| On a timer, a later row wins | Eighteen senders contradict their own rows through six nodes, while zones fail. | 6,387 batches |
+| An acknowledged batch is kept, and each output is right | Each epoch's digest equals the model's. Most runs also had sightings, keyed links, flags and limits. | 11,243 epochs |
+| Announcements come in order, after their close, and are never contradicted | Every node's stream agrees, also when it is read again. | 331 faults |
+| Reads are exact as of their epoch, present or past | Look-ups, members, links, paths, evidence, rings, hubs, alerts, feeds and exports of the large graphs | 35,221 reads |
+| Folders of release 0.5 convert whole | By `upgrade`, `upgrade --rolling` and `node --upgrade`, with 6 to 124 workers, and nodes killed meanwhile | 7 runs |
+| A backup goes on as the cluster would have | It is restored to one node, which gets more input. | 6 runs |
+| Colliding ids get the documented codes | Two ids with one first choice come, lapse and return, through five inputs. | 271 second choices |
+| On a timer, a later row wins | Eighteen senders contradict their own rows through six nodes, while zones fail. | 8,049 batches |
 | A checkpoint that delegates stored can be read | Clusters of 24 and 36 nodes have slow members, and are then restarted. A line that we added to the log counted the blobs. | 191 blobs |
-| Nodes stay within their memory | They are filled until they refuse, and one is killed. No peak was over 64% of the budget. | 7 runs |
+| Nodes stay within their memory | They are filled until they refuse, and one is killed. No peak was over 64% of the budget. | 8 runs |
 | Stalled epochs are announced within 30 s | From a fault or its end | Missed in 3 runs |
 
-The README's demo and its way from a flag to an alert gave what the README shows, with a release build.
+The last twelve runs had 76 faults and 1,719 epochs, and their slowest recovery took 10.6 s. The README's demo and its
+way from a flag to an alert gave what the README shows, with a release build.
 
 ## What was found
 
-The machine had 32 cores, and always 40 to 230 threads that wanted one. So it lacked
+The machine had 32 cores, and 20 to 230 threads that wanted one. So it lacked
 [what a cluster needs](what-a-cluster-needs.md), and its times say little.
 
-**Input was once refused for 122 s.** Three nodes had 124 workers and 700,000 links, and one was put back to an old copy
-of its disk. The other two announced every closed epoch within 34 s. But their next increment, of about 15 MB, was still
-unsaved 88 s later, when the run ended. All input got `429` meanwhile, with "the CPU is the limit".
+**Input was once refused for 122 s.** Three nodes had 124 workers and a few hundred thousand links, and one was put back
+to an old copy of its disk. The other two took 34 s to announce the seven epochs that were waiting. But their next
+increment, of about 15 MB, was still unsaved 88 s later, when the run ended. All input got `429` meanwhile, with "the
+CPU is the limit".
 
 A large build had begun on the machine, but that does not explain it all. Those two nodes took 0.4 s longer even to
 refuse a batch, and their reads were twenty times as slow as before. The third node was as quick as ever, and three
-other clusters were at most about twice as slow. The same seed ran four more times without it. Restarted on the same
+other clusters were at most about twice as slow. The same seed ran five more times without it. Restarted on the same
 folders, under more load, the two nodes replayed and saved that epoch in 8 s. The check now records each thread's waits.
 
-**Three recoveries took over 30 s.** All were at a load of about 150.
+**Three other recoveries took over 30 s.** All were at a load of about 150.
 
 | Time | Case |
 |--:|---|
@@ -50,10 +52,15 @@ folders, under more load, the two nodes replayed and saved that epoch in 8 s. Th
 | 35 s | Of 26 nodes, some were killed while three others still got only a third of their time. |
 | 51 s | Three nodes with 124 workers shared three cores with twelve busy loops, on purpose. The code from before this release's last changes took 28 s beside it. |
 
-**A replica that is slower than its input never becomes ready.** After all of 26 nodes were restarted, two replicas with
-slowed members and no spares were still catching up after 120 s. The third went on announcing, and input came as fast as
-it did. A rolling restart would wait for them. That run is not in the counts, since we deleted its replies by mistake
-before they were all judged. Later runs stopped the slowing while they waited for `/readyz`.
+**A replica that is slower than its input never becomes ready.** After all of 26 nodes were restarted, two replicas were
+still catching up after 120 s. We kept slowing some members, and there were no spares. The third went on announcing, and
+input came as fast as it did. A rolling restart would wait for them. That run is not in the counts, since we deleted its
+replies by mistake before they were all judged. Later runs stopped the slowing while they waited for `/readyz`.
+
+**One alert differed from the audit's model, which was wrong.** All 1,273 flags of a ring were new in one epoch, and the
+alert listed the smallest 1,000. The model had ranked new flags by their old rings too, where the reference ranks only
+the others so. The job's rule has not changed since before release 0.5. We corrected the model, and the same record then
+passed.
 
 **A new refusal of misspelt JSON fields refused valid events.** One payment with no card, or with `"device": null`, got
 `400` unless another event of its batch had that field. The refusal was taken out again. `load` still refuses files in
