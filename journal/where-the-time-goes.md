@@ -338,3 +338,8 @@ levels of middles. Their digests were not checked.
 
 Is a fourth replica worth more than eight further members in each of three? One is often away for a swap, and only the
 whole cluster has those swaps.
+
+## The release on 128 machines
+
+Does the release build, with default settings, keep p99 within 300 ms over 300 epochs of three fresh seeds? What do
+bursts, 512 workers, five times the rate, the last release, and 48 and 16 machines give? The target is set at that size.
