@@ -86,3 +86,41 @@ durable storage.
 |---|--:|--:|--:|
 | Distances | 10.7 / 5.8 | 422 / 758 | 702 / 1,424 |
 | Components | 13.4 / 11.0 | 338 / 497 | 420 / 783 |
+
+## Real machines, on the graphs that segments were tuned for
+
+
+These runs are of an earlier release, with two replicas of 512 workers on 128 machines. They were
+[made with `bench`](../docs/performance.md#running-the-benchmark) on quieter machines, and every digest was checked.
+**Stall** is the delay added by freezing the largest minority, with the leader, at an arbitrary moment. The 250 machines
+ran scale 0.25, and the others scale 1.
+
+| Machines × cores | Shape | Epochs | p50 / p99 / worst, ms | Over 300 ms | Load, s | Stall, s |
+|---|---|--:|--:|--:|--:|--:|
+| 128 × 4 | `payments` | 300 | 153 / **205** / 241 | 0 | 66 | **9.9** |
+| | | 300 | 190 / **247** / 331 | 1 | 82 | |
+| | `identity-skewed` | 300 | 176 / **232** / 236 | 0 | 38 | |
+| | | 300 | 198 / **247** / 279 | 0 | 47 | **9.9** |
+| | `payments`, at twice the rate | 30 | 166 / – / 215 | 0 | 54 | |
+| | At three times the rate | 40 | 271 / – / 408 | 8 | 59 | |
+| | At five times the rate | 40 | Fell 15 s behind | 40 | 50 | |
+| | `payments`, each epoch in one burst | 30 | 324 / – / 468 | 27 | 61 | |
+| | `twins` | 30 | 174 / – / 473 | 3 | 57 | |
+| | `tree` | 30 | 190 / – / 555 | 1 | 31 | |
+| | `hub-loss` | 30 | 231 / – / 1,150 | 5 | 39 | |
+| 16 × 4, one replica | `payments` | 50 | 423 / – / 11,069 | 37 | 159 | 65 |
+| 250 × 1 | `identity-skewed` | 100 | Fell 32 s behind | 99 | 94 | 30.3 |
+
+On 128 machines, the backlog was gone 10 and 17 s after the stall, and the 65 survivors then took 210 to 430 ms an
+epoch. **Sixteen machines, and 250 small ones, fall behind:** they cannot save checkpoints as fast as they compute, and
+so refuse input. The journal has the details for [16, 128](traced-runs.md) and
+[250](small-machines.md) machines.
+
+The next table shows the median / busiest machine after the load, in the first run of each size. CPU includes
+stolen time and the tunnels between machines.
+
+| Machines | CPU busy, % | Connected peers | TCP segments sent a second | The simulator's p50, ms |
+|--:|--:|--:|--:|--:|
+| 16 | 66 / 83 | 15 / 15 | 50,000 / 87,000 | Not run at scale 1 |
+| 128 | 46 / 62 | 127 / 127 | 31,000 / 63,000 | Under 116 |
+| 250 | 34 / 88 | 52 / 116 | 4,200 / 16,000 | 264 |

@@ -339,7 +339,110 @@ levels of middles. Their digests were not checked.
 Is a fourth replica worth more than eight further members in each of three? One is often away for a swap, and only the
 whole cluster has those swaps.
 
+These are `quick` builds, whose digests were not checked. The first four ran in turn on the same machines, with eight
+restores between swaps, and the last with 24.
+
+| Layout | Seed | Epochs | p50 / worst, ms | What happened |
+|---|--:|--:|--:|---|
+| 3 × 24 | 58611 | 90 | 129 / 241 | One replica was swapped twice |
+| 3 × 31 | 58611 | 90 | 130 / 229 | Two were swapped within 25 s, which left one |
+| 4 × 26 | 17432 | 90 | 171 / 269 | Two served throughout |
+| 3 × 24 | 17432 | 90 | 181 / 344 | All three were swapped within 37 s |
+| **4 × 23** | 26833 | 150 | 155 / 246 | Four swaps |
+
+Eight restores were too few, since a restore beside a serving replica is paced, and a replica was out for a minute. Size
+made no difference between 24 and 31, so **the default is 4 × 23.** That rests on one pair of runs. The fall from 326 ms
+to 130 on seed 58611 came from the job, and we have not measured what the choice of members gains by itself.
+
 ## The release on 128 machines
 
 Does the release build, with default settings, keep p99 within 300 ms over 300 epochs of three fresh seeds? What do
 bursts, 512 workers, five times the rate, the last release, and 48 and 16 machines give? The target is set at that size.
+
+**It does.** The build was of `1060742d`. All runs on 128 machines were on the same ones, and the others ran beside
+them.
+
+| Machines; replicas × members | Seed | Epochs | p50 / p99 / worst, ms | Load, s |
+|---|--:|--:|--:|--:|
+| **128; 4 × 23, the default** | 21669 | 300 | 144 / **238** / 307 | 38 |
+| | 24889 | 300 | 129 / **175** / 242 | 46 |
+| | 38546 | 300 | 126 / **177** / 191 | 30 |
+| The hardest seed that we know | 58611 | 70 | 119 / **196** / 196 | 63 |
+| `--burst` | 21669 | 20 | 291 / **383** / 383 | 36 |
+| `--rate 5` | 21669 | 15 | 970 / **3,646** / 3,646 | 36 |
+| `init --workers 512`; 4 × 26 | 21669 | 25 | 161 / **284** / 284 | 35 |
+| Release 0.5; 2 × 52 to 63 | 21669 | 60 | 1,173 / **4,674** / 4,674 | 34 |
+| 48 in three zones; 3 × 13 | 21669 | 200 | 135 / **194** / 203 | 48 |
+| 16; 2 × 8, at `--scale 0.5` | 21669 | 100 | 97 / **131** / 132 | 36 |
+| 48; 2 × 20, `--shape team --scale 0.04` | 21669 | 70 * | 240 / **404** / 404 | 63 |
+
+\* These digests were not checked. For `team`, the producers checked only their planted rings.
+
+Sixteen machines at scale 0.125 took 77 / 133 / 140 ms. Freezing 63 after seed 38546 stalled announcements for 17.2 s,
+against a limit of 1.6, of which 13 s went on fetching 32 GB. With 3 × 24 and a checkpoint of 22 GB it had been 10.3.
+
+This is seed 21669, the worst of the three. Iteration 2 applies and 7 solves. Half of the traced epochs are the slowest.
+
+| What | Took | Limit | How the limit is counted |
+|---|--:|--:|---|
+| 300 epochs: p50 / p99 / worst, ms (1 over 300) | 144 / 238 / 307 | 18 | 15 hops of 1 ms, 2 syncs of 1 ms, and 3% of 2.0M changes at 0.9 µs on a replica's 92 cores |
+| The load, s | 38.4 | 1.0 | The longer of 223M rows at 0.4 µs on those cores, and 34 bytes a row for the log and for each replica, at the 422 MB/s seen on a link |
+
+The traced epochs, with their ms: 23 (211.3), 27 (197.8), 32 (187.4), 102 (301.7), 135 (133.4), 200 (139.2), 218
+(145.4), 245 (156.9).
+
+| Critical path, mean ms | in all | computing | descheduled | queued | resting | in flight | syncing |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| store | 3.0 | 0.5 | 0.2 | 0.3 | 0.0 | 2.0 | 0.0 |
+| close | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 | 0.0 |
+| compute | 160.9 | 16.7 | 13.9 | 22.8 | 14.8 | 92.7 | 0.0 |
+| announce | 20.2 | 1.8 | 0.5 | 3.8 | 0.7 | 9.7 | 3.6 |
+| in all | 184.1 | 19.1 | 14.6 | 26.9 | 15.6 | 104.4 | 3.6 |
+
+Messages on the path (mean): 58.
+
+| Phase, median ms | 50% | 90% | all | computing | sending | disk | for a core | for a message | for others | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| fed | 37.9 | 38.4 | 42.5 | 33% | 2% | 11% | 16% | 37% | 1% | stolen 4, work 2, crowded 2 |
+| iteration 0 | 39.7 | 45.0 | 54.9 | 65% | 1% | 1% | 25% | 8% | 0% | stolen 2, work 4, crowded 2 |
+| iteration 2 | 123.2 | 134.5 | 135.7 | 36% | 3% | 3% | 24% | 30% | 4% | work 1, waiting 7 |
+| iteration 7 | 161.2 | 161.7 | 161.7 | 18% | 3% | 9% | 15% | 43% | 13% | stolen 1, crowded 1, waiting 6 |
+| complete | 169.6 | 171.1 | 172.5 | 18% | 1% | 14% | 12% | 35% | 20% | stolen 2, disk 1, crowded 1, waiting 4 |
+| announced | 182.8 | 184.4 | 196.6 | 34% | 1% | 12% | 18% | 26% | 9% | stolen 7, work 1 |
+
+| Phase, s | Machines | 50% | 90% | all | computing | sending | disk | stolen | idle | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Load: stored and closed | 128 | 12.9 | 13.1 | 13.2 | 19% | 23% | 7% | 13% | 38% | Node 102: waiting for others |
+| Load: computed | 92 | 28.1 | 30.4 | 30.6 | 33% | 21% | 0% | 5% | 40% | Node 35: waiting for others |
+| Load: saved and announced | 128 | 38.4 | 38.6 | 38.7 | 6% | 14% | 5% | 10% | 66% | Node 12: waiting for others |
+
+Epochs 61 to 300, on all machines:
+
+| µs of CPU a change | In all | not the node's | `pool` | `disk` | `peers` | `control` | `flush` | `state` | `background` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| By thread | 90.3 | 38.8 | 22.7 | 8.6 | 7.3 | 6.7 | 2.0 | 1.5 | 1.4 |
+
+| Sent for | the job | input | checkpoints | control |
+|---|--:|--:|--:|--:|
+| Bytes a change | 323 | 181 | 758 | 7 |
+| Messages a machine a second | 1,361 | 97 | 180 | 560 |
+
+| Machines, ranked in each column | computing | sending | disk | stolen | idle |
+|--:|--:|--:|--:|--:|--:|
+| 10% | 3% | 12% | 5% | 1% | 38% |
+| 50% | 15% | 20% | 6% | 5% | 52% |
+| 90% | 20% | 24% | 7% | 28% | 67% |
+| 100% | 30% | 27% | 9% | 53% | 81% |
+
+### What still stands in the way
+
+1. **Hops.** Over half of the path is in flight, and a tenth is computing. The trace follows the last message to arrive,
+   so it counts more hops than there are. Each real one waits for the member that loses most time.
+2. **A swap takes a replica out for one or two minutes,** unless it owns the chain. One stayed 3 to 4 s behind for 100
+   epochs. A straggler's relief does not yet heed the price of that restore.
+3. **Checkpoints are 60% of all bytes,** with the restores of those swaps, and a bare majority cannot save them in time.
+4. **The job is a quarter of the CPU.** The kernel and the tunnels take more than it does.
+5. **The forecast of memory is far above its use.** It refused `team` at 60M sightings, for a need of 12 GiB where no
+   node held 1. It also pauses a plain load for a few seconds if a swap makes a replica repeat it.
+6. **An urgent deal can still put two middles on one member,** until the next swap. We left that, since a member has
+   four cores, and parting them would fetch more.
