@@ -81,7 +81,7 @@ held half as many links again. Each is over HTTP unless it says otherwise.
 
 A bug in the script ended the first two pairs before alerts and exports, and our time limit cut off the last export.
 Single look-ups are the first reads after the last load, which may be why they are slower. On 12,000 links, no read but
-the command's took over 12 ms at the median, apart from an export's 35.
+the command's took over 13 ms at the median, apart from an export's 35.
 
 ## Readers
 
@@ -90,9 +90,13 @@ the command's took over 12 ms at the median, apart from an export's 35.
 | f4149660 | 12 / 15 | 30 / 726 | 5.1 / 518 | 597 | 21 |
 | | 13 / 17 | 28 / 624 | 4.5 / 305 | 483 | 33 |
 | | 13 / 16 | 28 / 598 | 4.7 / 371 | 425 | 31 |
+| c4e2f94e | 12 / 17 | 30 / 47 | 5.3 / 16 | 42 | 20 |
+| | 12 / 15 | 30 / 39 | 5.2 / 13 | 43 | 16 |
+| | 12 / 18 | 28 / 46 | 4.4 / 11 | 36 | 11 |
 | 0.5 | 14 / 18 | 31 / 38 | 4.6 / 13 | 30 | 15 |
 
-The slow epoch [renamed a flagged giant](history-of-ghosts.md).
+The slow epoch [renamed a flagged giant](history-of-ghosts.md). That was fixed after the freeze, and the manual has the
+runs of c4e2f94e, which has the fix. Each run left up to 62 of its 200,000 look-ups unsent, and out of the times.
 
 ## The rest
 
