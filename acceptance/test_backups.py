@@ -22,7 +22,7 @@ from test_releases import rings
 
 RELEASES = Path(__file__).parent / "releases"
 # The store that `REPIN=1` writes again. Those of released formats are never touched.
-UNRELEASED_STORE = RELEASES / "store-19.tar.xz"
+UNRELEASED_STORE = RELEASES / "store-20.tar.xz"
 
 
 def with_four_workers(site):

@@ -47,7 +47,7 @@ def rows(table):
 
 
 @pytest.mark.parametrize("job", ["hops", "cycles"])
-@pytest.mark.parametrize("release", ["format-15", "format-16", "format-17", "format-18"])
+@pytest.mark.parametrize("release", ["format-15", "format-16", "format-17", "format-18", "format-19"])
 def test_an_example_goes_on_from_the_folder_of_its_release(tmp_path, job, release):
     archive = Path(__file__).parent / "releases" / f"{release}-examples.tar.xz"
     subprocess.run(["tar", "-xf", archive, "-C", tmp_path], check=True)

@@ -171,7 +171,7 @@ def check_sums(cluster):
 
 @pytest.mark.parametrize(
     ("moment", "written"),
-    [("saved", 15), ("killed", 15), ("handed-over", 15), *((f"format-{it}/killed", it) for it in (16, 17, 18))],
+    [("saved", 15), ("killed", 15), ("handed-over", 15), *((f"format-{it}/killed", it) for it in (16, 17, 18, 19))],
 )
 def test_a_stopped_cluster_is_upgraded_with_all_that_it_held(unpack, moment, written):
     cluster = unpack(moment)
@@ -188,7 +188,7 @@ def test_a_stopped_cluster_is_upgraded_with_all_that_it_held(unpack, moment, wri
     cluster.stop()
     for node in range(3):
         cluster.start(node)
-    eventually(lambda: min(cluster.formats()) > 18)
+    eventually(lambda: min(cluster.formats()) > 19)
     check_sums(cluster)
     check_history(cluster)
 
@@ -210,7 +210,7 @@ def test_links_that_a_release_stored_take_unlinks_limits_and_flags(unpack):
     assert next(client.alerts(epoch)).rings["joined"].to_pylist() == [members[:1000]]
 
 
-@pytest.mark.parametrize("release", ["format-16", "format-17", "format-18"])
+@pytest.mark.parametrize("release", ["format-16", "format-17", "format-18", "format-19"])
 def test_text_ids_every_input_and_named_tokens_survive_an_upgrade(tmp_path, request, release):
     extract(f"{release}-inputs", tmp_path)
     pass_off(tmp_path)
@@ -269,7 +269,7 @@ def test_a_migration_that_is_refused_changes_nothing(tmp_path):
     assert "docs/migration.md" in subprocess.run(node, stderr=subprocess.PIPE, text=True).stderr
 
 
-@pytest.mark.parametrize("moment", ["killed", "salvaged", "format-16/killed", "format-17/killed", "format-18/killed"])
+@pytest.mark.parametrize("moment", ["killed", "salvaged", *(f"format-{it}/killed" for it in (16, 17, 18, 19))])
 def test_the_kafka_connector_goes_on_from_where_the_released_one_stopped(unpack, tmp_path, moment):
     cluster = unpack(moment)
     suffix, flags = ("2", ["--name", "links2", "--continue-from", "links"]) if moment == "salvaged" else ("", [])

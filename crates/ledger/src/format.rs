@@ -9,7 +9,7 @@ use std::io::{self, Read, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// The latest format of this release: of files, commands, snapshots, batches, checkpoints and messages.
-pub const FORMAT: u32 = 19;
+pub const FORMAT: u32 = 20;
 
 /// The earliest format that this build opens. A log that does not name its format is in this one.
 pub const OLDEST_FORMAT: u32 = 15;

@@ -11,7 +11,7 @@ use crate::state::{Command, apply, fit_for_log};
 use crate::{Config, FORMAT, Message, OLDEST_FORMAT, State};
 
 /// The latest format that users may have on their disks. A release sets this to `FORMAT`.
-const RELEASED: u32 = 18;
+const RELEASED: u32 = 19;
 
 fn released(format: u32, name: &str) -> String {
     std::fs::read_to_string(format!("{}/pins/{format}/{name}", env!("CARGO_MANIFEST_DIR"))).unwrap()
