@@ -1,7 +1,8 @@
 //! Whether the time that a majority's clocks give is fit to close an epoch by.
 //!
 //! Each node runs the log's time on by its monotonic clock, and so knows what to expect when it leads. That
-//! is one node's word, so it is never logged as the time. It can only hold closes.
+//! is one node's word, so it can only hold closes. If a majority expects the same, they close by
+//! [that](super::clocks) instead.
 //!
 //! A node tells the leader if its clock has lately fallen behind what it expects. It also tells what that is,
 //! for a leader that has just started. But after a restart of all nodes, a leap cannot be told from the time
@@ -13,7 +14,8 @@ use crate::State;
 use crate::message::ClockReport;
 use crate::time::{ClockDoubt, Timestamp};
 use crate::timing::{
-    CLOCK_RUNS_ON_FOR, CLOCK_SET_BACK_BEYOND, CLOCKS_DOUBTED_BEYOND, leap_must_last,
+    CLOCK_RUNS_ON_FOR, CLOCK_SET_BACK_BEYOND, CLOCKS_AGREE_WITHIN, CLOCKS_DOUBTED_BEYOND,
+    leap_must_last,
 };
 
 /// What a clock said, and when that was on this node's monotonic clock.
@@ -38,10 +40,16 @@ pub(crate) struct ClockWatch {
     shown: Option<(Timestamp, Duration)>,
     /// Whether that was the present then, and not only the time of an old log, or of one slow clock.
     is_fresh: bool,
+    /// Whether this run has seen a majority vouch for the present. Until then it has only one other node's word.
+    has_seen_vouched: bool,
     /// Whether this run has seen the log take any time for the present, even one slow clock's.
     has_seen_time: bool,
     /// The state's doubt, and for how long it has lasted.
     logged: Option<(ClockDoubt, Duration)>,
+    /// What the clocks read when that was logged.
+    logged_clocks: Option<Timestamp>,
+    /// The last time that a majority has vouched for. A clock that reads well before it is surely wrong.
+    vouched: Option<Timestamp>,
     /// The like of `reached` from before the last leap. A clock that returns to it has been set right.
     before_leap: Option<(Timestamp, Duration)>,
     /// How far this node's clock fell behind the expected time, and when.
@@ -57,7 +65,15 @@ impl ClockWatch {
         own: Option<Reading>,
         now: Duration,
     ) {
-        self.logged = state.clock_doubt();
+        // A leap is not believed for having lasted while the cluster keeps its own time.
+        let departure = state.departed_clocks().zip(state.time()).map(|(clocks, own)| {
+            if clocks > own { ClockDoubt::Leapt(own) } else { ClockDoubt::Behind(own) }
+        });
+        self.logged = state.clock_doubt().or(departure.map(|it| (it, Duration::ZERO)));
+        self.logged_clocks = state.departed_clocks().or(state.time());
+        let last_close = state.last_closed_at().filter(|_| !state.is_replaying());
+        let vouched = if state.clock_doubt().is_some() { self.vouched } else { state.time() };
+        self.vouched = vouched.max(last_close);
         let trusted = match self.logged {
             Some((ClockDoubt::Leapt(time) | ClockDoubt::Behind(time), _)) => Some(time),
             Some((ClockDoubt::SetBack(_), _)) | None => state.time(),
@@ -65,21 +81,32 @@ impl ClockWatch {
         if let Some((ClockDoubt::Leapt(time), _)) = self.logged {
             self.before_leap = Some((time, now));
         }
-        let reached = trusted.max(state.last_closed_at().filter(|_| !state.is_replaying()));
+        let reached = trusted.max(last_close);
         // An early time may only have been applied late. If this node's clock shows it too, most were set back.
         let own = own.map(|it| it.time + now.saturating_sub(it.taken));
         let is_present = own.zip(trusted).is_some_and(|(own, time)| {
             Duration::from_millis(own.0.abs_diff(time.0)) < CLOCKS_DOUBTED_BEYOND / 2
         });
-        if reached > self.expected(now) || (is_present && self.is_fresh && self.logged.is_none()) {
+        let is_too_late =
+            |expected| is_present && expected > own.map(|it| it + CLOCKS_AGREE_WITHIN);
+        let steps_back = is_too_late(self.expected(now)) && self.is_fresh && self.logged.is_none();
+        if reached > self.expected(now) || steps_back {
             self.reached = reached.map(|time| (time, now));
         }
-        let has_moved = trusted > self.shown.map(|it| run_on(it, now)) || is_present;
-        if !self.is_fresh || (has_moved && self.logged.is_none()) {
+        let expected = self.shown.map(|it| run_on(it, now));
+        let is_later = trusted > expected;
+        let follows = match self.logged {
+            None => is_later || is_too_late(expected),
+            // The cluster's own time is made of what the nodes expect, so to step back to it would slow it.
+            Some(_) => is_later && departure.is_some(),
+        };
+        if !self.is_fresh || !self.has_seen_vouched && is_later || follows {
             let time = self.logged.map(|(doubt, _)| doubt.expected()).or(trusted);
             self.shown = time.map(|time| (time, now));
         }
         self.has_seen_time |= is_caught_up && self.logged.is_none() && trusted.is_some();
+        self.has_seen_vouched |=
+            is_caught_up && state.clock_doubt().is_none() && !state.is_time_unshared;
         self.is_fresh |= is_caught_up && !state.is_time_unshared;
     }
 
@@ -98,7 +125,9 @@ impl ClockWatch {
         let is_recent = self.set_back.is_some_and(|(step, at)| now < at + leap_must_last(step));
         ClockReport {
             time: own.at(now),
-            expected: expected.filter(|_| self.is_fresh),
+            // To repeat one node's word for a later time would let that node alone advance the cluster's own.
+            expected: expected
+                .filter(|&it| self.is_fresh && (self.has_seen_vouched || it <= shown)),
             set_back_from: expected.filter(|_| is_recent),
         }
     }
@@ -122,6 +151,11 @@ impl ClockWatch {
         self.has_seen_time && !self.is_fresh
     }
 
+    /// Whether a clock that reads so is behind a time that a majority has already vouched for.
+    pub fn is_surely_slow(&self, reading: Timestamp) -> bool {
+        Some(reading + CLOCKS_DOUBTED_BEYOND) < self.vouched
+    }
+
     /// Whether only another node could tell if the `agreed` time is a leap, or follows an outage.
     pub fn needs_witness(&self, agreed: Timestamp, now: Duration) -> bool {
         !self.is_fresh
@@ -139,7 +173,10 @@ impl ClockWatch {
         let leap = agreed.since(expected);
         let logged_leap = self.logged.filter(|it| matches!(it.0, ClockDoubt::Leapt(_)));
         let lasted = logged_leap.map_or(Duration::ZERO, |(_, lasted)| lasted);
-        let is_seen = self.is_fresh || self.has_seen_time || logged_leap.is_some();
+        // If they have come back from a leap while every node was down, the rest is that outage.
+        let goes_on =
+            logged_leap.is_some() && Some(agreed + CLOCKS_DOUBTED_BEYOND) >= self.logged_clocks;
+        let is_seen = self.is_fresh || self.has_seen_time || goes_on;
         let must_last = leap_must_last(if self.is_tentative() { Duration::ZERO } else { leap });
         (is_seen && leap > CLOCKS_DOUBTED_BEYOND && lasted < must_last)
             .then_some(ClockDoubt::Leapt(expected))

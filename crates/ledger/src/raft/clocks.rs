@@ -7,6 +7,9 @@
 //! all readings are old. So where the readings differ, the leader has no time until the other nodes have had
 //! a chance to reply. If the time falls behind the leader's own clock, it starts again with new readings.
 //! A leader that has just started waits for them too, since one of them may know what time to expect.
+//!
+//! If that time has leapt ahead or fallen behind, the cluster keeps its *own time*: what a majority expects by
+//! their monotonic clocks. No minority can advance that either.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +27,8 @@ use crate::{Config, Membership, NodeId};
 #[derive(Default)]
 pub(super) struct Clocks {
     readings: BTreeMap<NodeId, Reading>,
+    /// What those nodes expect, if they know.
+    expectations: BTreeMap<NodeId, Reading>,
     /// By how much each of those clocks has lately been set back, if it has.
     set_back: BTreeMap<NodeId, Duration>,
     agreed: Option<Agreement>,
@@ -47,6 +52,10 @@ struct Agreement {
 impl Clocks {
     pub fn hear(&mut self, node: NodeId, report: ClockReport, now: Duration) {
         self.readings.insert(node, Reading { time: report.time, taken: now });
+        match report.expected {
+            Some(time) => self.expectations.insert(node, Reading { time, taken: now }),
+            None => self.expectations.remove(&node),
+        };
         match report.set_back_from {
             Some(from) => self.set_back.insert(node, from.since(report.time)),
             None => self.set_back.remove(&node),
@@ -111,8 +120,8 @@ impl Clocks {
     }
 
     fn nodes_near(&self, time: Timestamp, now: Duration) -> NodeSet {
-        let is_near = |it: Timestamp| it.min(time) + CLOCKS_DOUBTED_BEYOND / 2 >= it.max(time);
-        self.readings.iter().filter(|(_, it)| is_near(it.at(now))).map(|(&node, _)| node).collect()
+        let near = self.readings.iter().filter(|(_, it)| is_near(it.at(now), time));
+        near.map(|(&node, _)| node).collect()
     }
 
     /// Whether a majority's clocks show about that time. If not, some that have reached it are well beyond.
@@ -128,10 +137,40 @@ impl Clocks {
         watch.doubt(time, is_shared, now).or(of_step)
     }
 
+    /// The time to close epochs by in spite of this `doubt`, if a majority agrees on one.
+    pub fn own_time(
+        &self,
+        doubt: ClockDoubt,
+        watch: &ClockWatch,
+        membership: &Membership,
+        now: Duration,
+    ) -> Option<Timestamp> {
+        let (mut votes, mut abstaining) = (Vec::new(), NodeSet::default());
+        for (&node, reading) in &self.readings {
+            match (doubt, self.expectations.get(&node)) {
+                // A step back is believed in the end, so that an operator can set the time back to it.
+                (ClockDoubt::SetBack(_), _) | (ClockDoubt::Leapt(_), None) => {}
+                (_, Some(expected)) => votes.push((expected.at(now), node)),
+                // It has restarted. A wrong time then needs its clock and the voters' to be wrong, a majority.
+                (_, None) if watch.is_surely_slow(reading.at(now)) => _ = abstaining.insert(node),
+                (_, None) => votes.push((reading.at(now), node)),
+            }
+        }
+        let latest = votes.iter().map(|it| it.0).max()?;
+        votes.extend(abstaining.iter().map(|node| (latest, node)));
+        let time = reached_by_majority(votes.iter().copied(), membership)?;
+        let agreeing = votes.iter().filter(|it| is_near(it.0, time)).map(|it| it.1).collect();
+        membership.is_quorum(&agreeing).then_some(time)
+    }
+
     /// There is none until a majority has been heard from, or while it may be too early.
     pub fn time(&self, now: Duration) -> Option<Timestamp> {
         self.agreed.filter(|it| it.reading.taken >= it.usable_from).map(|it| it.reading.at(now))
     }
+}
+
+fn is_near(one: Timestamp, other: Timestamp) -> bool {
+    one.min(other) + CLOCKS_DOUBTED_BEYOND / 2 >= one.max(other)
 }
 
 /// The latest of these `times` that a majority has reached.

@@ -772,6 +772,10 @@ impl Consensus {
             let time = leader.clocks.time(now);
             leader.lacks_time = own.is_some() && time.is_none();
             leader.doubt = leader.clocks.doubt(&self.clock_watch, now);
+            leader.own_time =
+                (leader.doubt).filter(|_| out.format >= crate::OWN_TIME_SINCE_FORMAT).and_then(
+                    |it| leader.clocks.own_time(it, &self.clock_watch, &self.membership, now),
+                );
             let has_leapt = matches!(leader.doubt, Some(crate::ClockDoubt::Leapt(_)));
             leader.is_time_unshared = !leader.clocks.is_shared() && !self.clock_watch.is_fresh()
                 || has_leapt && self.clock_watch.is_tentative();
@@ -782,7 +786,7 @@ impl Consensus {
             // Until then an earlier leader's close may be yet to apply.
             let is_up_to_date = self.driver.commit().term == leader.term
                 && self.finality.inherited(leader.term) == 0;
-            let age = self.epoch_start.age(time).filter(|_| is_up_to_date);
+            let age = self.epoch_start.age(leader.own_time.or(time)).filter(|_| is_up_to_date);
             leader.run_epoch_timer(age, self.holds_epoch_timer || is_new, &self.config, now);
             leader.advance(&mut self.driver, self.finality.awaited(), &self.config, now, out);
         }

@@ -81,6 +81,8 @@ pub(super) struct Leader {
     /// close an epoch, which would get the time of an earlier entry.
     pub lacks_time: bool,
     pub doubt: Option<ClockDoubt>,
+    /// The time by which epochs close all the same.
+    pub own_time: Option<crate::Timestamp>,
     /// Whether it knows of no time that a majority's clocks have shared since every node was last down.
     pub is_time_unshared: bool,
 }
@@ -126,6 +128,7 @@ impl Leader {
             clocks: Clocks::default(),
             lacks_time: false,
             doubt: None,
+            own_time: None,
             is_time_unshared: true,
         }
     }
@@ -291,7 +294,7 @@ impl Leader {
     ) {
         let Some(timer) = self.epoch_timer.as_mut().filter(|_| !self.lacks_time) else { return };
         age.into_iter().for_each(|age| timer.count_age(age, now));
-        if timer.fires(is_held || self.doubt.is_some(), now) {
+        if timer.fires(is_held || (self.doubt.is_some() && self.own_time.is_none()), now) {
             self.waiting.add(Command::CloseOpenEpoch, config, now);
         }
     }
@@ -335,6 +338,9 @@ impl Leader {
             let keep_seconds = config.keep.as_secs().try_into().unwrap_or(u32::MAX);
             let is_unshared = self.is_time_unshared;
             let clock = time.map(|now| match self.doubt {
+                _ if let Some(own) = self.own_time => {
+                    Command::OwnClock { now: own, keep_seconds, clocks: now }
+                }
                 Some(doubt) => Command::DoubtedClock { now, keep_seconds, doubt, is_unshared },
                 None if out.format >= 17 && is_unshared => {
                     Command::UnsharedClock { now, keep_seconds }

@@ -49,6 +49,9 @@ pub(crate) enum Command {
     DoubtedClock { now: Timestamp, keep_seconds: u32, doubt: ClockDoubt, is_unshared: bool } = 8,
     /// In place of `Clock`, if no majority's clocks have shown one time since every node was last down.
     UnsharedClock { now: Timestamp, keep_seconds: u32 } = 9,
+    /// In place of `DoubtedClock`, if a majority agrees on the time that it would be had the `clocks` run steadily.
+    /// Epochs close by that time.
+    OwnClock { now: Timestamp, keep_seconds: u32, clocks: Timestamp } = 10,
     /// The [rehearsed](crate::rehearsal) format's new command.
     #[cfg(feature = "planted-bugs")]
     Rehearsal = 255,
@@ -286,6 +289,7 @@ impl Action {
             | Self::Shorten { .. }
             | Self::GiveUpKept(_) => 15,
             Self::SetBookmark(_) | Self::Access(_) => 16,
+            Self::Time(super::leaps::TimeStep::SetBackLosingNothing) => 20,
             Self::Time(_)
             | Self::LimitLookahead(_)
             | Self::MoveTimeLimit(_)

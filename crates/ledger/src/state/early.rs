@@ -72,7 +72,8 @@ fn changes_no_build_or_run(command: &Command) -> bool {
         | Command::CloseOpenEpoch
         | Command::Clock { .. }
         | Command::UnsharedClock { .. }
-        | Command::DoubtedClock { .. } => true,
+        | Command::DoubtedClock { .. }
+        | Command::OwnClock { .. } => true,
         Command::Request { action, .. } => {
             action.is_close()
                 || matches!(

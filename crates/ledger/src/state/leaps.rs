@@ -16,6 +16,9 @@ use crate::timing::{LEAST_LEAP, TICK};
 /// The first format that records leaps, and has a [`TimeStep`].
 pub const LEAPS_SINCE_FORMAT: u32 = 19;
 
+/// The first format in which a cluster keeps its own time while its clocks are in doubt.
+pub const OWN_TIME_SINCE_FORMAT: u32 = 20;
+
 /// An operator's or a node's word about a leap. Repeating it changes nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 #[borsh(use_discriminant = true)]
@@ -25,6 +28,9 @@ pub enum TimeStep {
     SetBack = 0,
     /// Lets the job forget what the leaps so far have lapsed.
     ForgetLeap = 1,
+    /// As `SetBack`, but it does nothing while a job may have [forgotten](crate::State::forgotten_until) what
+    /// would be in force again.
+    SetBackLosingNothing = 2,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

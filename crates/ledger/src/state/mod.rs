@@ -350,8 +350,27 @@ impl State {
         self.doubt.map(|(why, since)| (why, TICK * (self.clock - since) as u32))
     }
 
+    /// What a majority's clocks read, if the cluster keeps its own time because they have departed from it.
+    pub fn departed_clocks(&self) -> Option<Timestamp> {
+        self.sections.departed_clocks
+    }
+
     /// What is wrong with the time, for an operator.
     pub fn clock_warning(&self) -> Option<String> {
+        if let Some((clocks, now)) = self.departed_clocks().zip(self.time()) {
+            return Some(if clocks > now {
+                format!(
+                    "most nodes' clocks have leapt ahead to {clocks}, so epochs close by the \
+                     cluster's own time, {now}; set the clocks back, or, if they are right, close \
+                     the open epoch with `at=now`"
+                )
+            } else {
+                format!(
+                    "a clock that the majority needs is slow, and reads {clocks}, so epochs close \
+                     by the cluster's own time, {now}; set the nodes' clocks"
+                )
+            });
+        }
         let times = self.last_closed_at().zip(self.time());
         let ahead = times.filter(|&(last, now)| last > now + 2 * MOST_AHEAD_OF_CLOCKS);
         match (self.doubt.map(|it| it.0), ahead) {
@@ -375,6 +394,14 @@ impl State {
     /// Whether the clocks are well behind the last epoch's time, so that an operator may set that back.
     pub fn has_closed_ahead_of_clocks(&self) -> bool {
         self.time().is_some_and(|now| self.last_closed_at() > Some(now + CLOCKS_AGREE_WITHIN))
+    }
+
+    /// Until when the clocks would have to run before the time can be set back to them, and all that a leap has
+    /// lapsed be in force again. There is none if that is so now.
+    pub fn forgotten_until(&self) -> Option<Timestamp> {
+        let last = Epoch(self.open_epoch().0.checked_sub(1)?);
+        let kept_after = self.skipped_by(last).filter(|_| self.has_leap()).map(|it| it.after);
+        kept_after.or(self.last_closed_at()).filter(|&it| Some(it) > self.time())
     }
 
     /// Whether an epoch that has set the time back may have been announced within so many `ticks`.

@@ -182,6 +182,7 @@ impl SalvagedState {
         self.follow_builds();
         (self.0.members, self.0.runs) = (Members::initial(nodes), Runs::default());
         (self.0.backups, self.0.doubt, self.0.holds) = Default::default();
+        self.0.sections.departed_clocks = None;
         self.0.sections.kept_backups.clear();
         self.0.sections.arrangement = Default::default();
         self.0.access.forget_named_tokens();

@@ -5,6 +5,8 @@ crate::sections! {
     pub(crate) struct Sections {
         // 32 to 39: order and time.
         32 => leaps: super::leaps::Leaps,
+        // What the clocks read, while the cluster keeps its own time.
+        33 => departed_clocks: Option<crate::Timestamp>,
 
         // 41 to 44: backups and the archive.
         41 => kept_backups: super::backups::KeptBackups,

@@ -116,6 +116,10 @@ impl Times {
         self.clock.map(|_| Duration::from_secs(self.keep_seconds.into()))
     }
 
+    pub fn keep_seconds(&self) -> u32 {
+        self.keep_seconds
+    }
+
     pub fn clock(&self) -> Option<Timestamp> {
         self.clock
     }

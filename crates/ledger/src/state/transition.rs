@@ -110,6 +110,14 @@ impl Transition<'_> {
                     self.close_if_voted();
                 }
             }
+            Command::OwnClock { now, keep_seconds, clocks } => {
+                self.state.is_time_unshared = false;
+                self.set_clock(now, keep_seconds);
+                self.state.sections.departed_clocks = Some(clocks);
+                if self.state.doubt.take().is_some() {
+                    self.close_if_voted();
+                }
+            }
             Command::DoubtedClock { now, keep_seconds, doubt, is_unshared } => {
                 self.state.is_time_unshared = is_unshared;
                 self.set_clock(now, keep_seconds);
@@ -155,6 +163,7 @@ impl Transition<'_> {
             state.sections.leaps.follow(before, now, state.clock);
         }
         state.times.set_clock(now, keep_seconds);
+        state.sections.departed_clocks = None;
     }
 
     fn use_format(&mut self, format: u32) {
@@ -221,7 +230,14 @@ impl Transition<'_> {
                 step.apply_to(&mut self.state.sections.time_limit);
                 Ok(())
             }
-            Action::Time(TimeStep::SetBack) => self.set_time_back(),
+            Action::Time(TimeStep::SetBackLosingNothing)
+                if self.state.forgotten_until().is_some() =>
+            {
+                Ok(())
+            }
+            Action::Time(TimeStep::SetBack | TimeStep::SetBackLosingNothing) => {
+                self.set_time_back()
+            }
             Action::Time(TimeStep::ForgetLeap) => {
                 self.state.sections.leaps.forget_present();
                 Ok(())
@@ -466,13 +482,19 @@ impl Transition<'_> {
                 !state.is_replaying() || state.last_closed_at() > Some(from + MOST_AHEAD_OF_CLOCKS)
             }
             Some((ClockDoubt::SetBack(_), _)) => !state.is_replaying(),
-            Some((ClockDoubt::Behind(_), _)) | None => false,
+            Some((ClockDoubt::Behind(_), _)) => false,
+            None => !state.is_replaying(),
         };
         if is_confirmed
             && epoch == state.open_epoch()
             && state.check_close_at(Some(CloseAt::Now)).is_ok()
         {
             state.doubt = None;
+            let ahead = state.sections.departed_clocks.filter(|&it| Some(it) > state.time());
+            if let Some(clocks) = ahead {
+                let keep_seconds = state.times.keep_seconds();
+                self.set_clock(clocks, keep_seconds);
+            }
         }
     }
 

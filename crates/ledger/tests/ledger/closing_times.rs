@@ -8,10 +8,20 @@ use tidewater_progress::Epoch;
 use crate::world::*;
 
 /// What a right clock shows when the world begins.
-const ORIGIN: Duration = Duration::from_secs(100_000);
+pub const ORIGIN: Duration = Duration::from_secs(100_000);
 
-fn with_clocks(nodes: usize, seed: u64, epoch_every: Option<Duration>) -> World {
-    let mut world = World::with(nodes, seed, |config| config.epoch_every = epoch_every);
+pub fn with_clocks(nodes: usize, seed: u64, epoch_every: Option<Duration>) -> World {
+    in_format(FORMAT, nodes, seed, epoch_every)
+}
+
+/// A cluster that is yet to finish its upgrade cannot [keep its own time](crate::own_time), and so holds its closes.
+fn without_own_time(nodes: usize, seed: u64, epoch_every: Option<Duration>) -> World {
+    in_format(OWN_TIME_SINCE_FORMAT - 1, nodes, seed, epoch_every)
+}
+
+fn in_format(format: u32, nodes: usize, seed: u64, epoch_every: Option<Duration>) -> World {
+    let mut world =
+        World::with(nodes, seed, |it| (it.epoch_every, it.format) = (epoch_every, format));
     world.machines.iter_mut().for_each(|machine| machine.clock_ahead = Some(ORIGIN));
     world.run_for(seconds(2));
     world
@@ -111,9 +121,9 @@ fn changes_of_leader_neither_lengthen_nor_shorten_a_timed_epoch() {
     );
 }
 
-const YEAR: Duration = Duration::from_secs(365 * 86_400);
+pub const YEAR: Duration = Duration::from_secs(365 * 86_400);
 
-fn set_clocks(world: &mut World, nodes: &[usize], ahead: Duration) {
+pub fn set_clocks(world: &mut World, nodes: &[usize], ahead: Duration) {
     nodes.iter().for_each(|&node| world.machines[node].clock_ahead = Some(ahead));
     world.run_for(seconds(3));
 }
@@ -125,7 +135,7 @@ fn doubt_of_close(world: &mut World, node: usize) -> ClockDoubt {
     }
 }
 
-fn assert_last_close_is_recent(world: &World, node: usize) {
+pub fn assert_last_close_is_recent(world: &World, node: usize) {
     let closed_at = world.ledger(node).state().last_closed_at().unwrap();
     let now = Timestamp(0) + (ORIGIN + world.now);
     assert!(closed_at <= now && now < closed_at + seconds(4), "{closed_at}, at {now}");
@@ -134,7 +144,7 @@ fn assert_last_close_is_recent(world: &World, node: usize) {
 #[test]
 fn a_brief_leap_of_most_clocks_closes_no_epoch_even_under_a_new_leader() {
     for seed in 0..6 {
-        let mut world = with_clocks(3, seed, Some(millis(500)));
+        let mut world = without_own_time(3, seed, Some(millis(500)));
         let nodes = world.leader_first();
         let wrong = [&nodes[..], &nodes[1..], &nodes[..2]][seed as usize % 3];
         set_clocks(&mut world, wrong, ORIGIN + YEAR);
@@ -148,7 +158,7 @@ fn a_brief_leap_of_most_clocks_closes_no_epoch_even_under_a_new_leader() {
 
 #[test]
 fn a_leap_is_believed_once_it_has_lasted_or_a_close_has_confirmed_it() {
-    let mut world = with_clocks(1, 0, None);
+    let mut world = without_own_time(1, 0, None);
     set_clocks(&mut world, &[0], ORIGIN + seconds(3600));
     doubt_of_close(&mut world, 0);
     world.run_for(seconds(17));
@@ -162,7 +172,7 @@ fn a_leap_is_believed_once_it_has_lasted_or_a_close_has_confirmed_it() {
 #[test]
 fn a_slow_clock_in_a_bare_majority_holds_closes_until_it_is_set_or_outvoted() {
     for seed in 0..12 {
-        let mut world = with_clocks(3, seed, None);
+        let mut world = without_own_time(3, seed, None);
         let mut nodes = world.leader_first();
         nodes.rotate_left(seed as usize % 3);
         let [slow, sound, dead] = nodes[..] else { unreachable!() };
@@ -202,7 +212,7 @@ fn a_fast_clock_in_a_bare_majority_holds_nothing() {
 }
 
 /// Restarts every node with clocks that are so far `ahead`.
-fn restart_with_clocks(world: &mut World, ahead: Duration) {
+pub fn restart_with_clocks(world: &mut World, ahead: Duration) {
     (0..3).for_each(|node| world.kill(node));
     set_clocks(world, &[0, 1, 2], ahead);
     (0..3).for_each(|node| world.start(node));
@@ -219,7 +229,7 @@ fn a_long_outage_is_no_leap_even_if_the_log_has_an_old_doubt() {
 
 #[test]
 fn a_leap_that_was_believed_and_set_back_is_doubted_again() {
-    let mut world = with_clocks(3, 0, None);
+    let mut world = without_own_time(3, 0, None);
     for _ in 0..2 {
         set_clocks(&mut world, &[0, 1, 2], ORIGIN + seconds(3600));
         doubt_of_close(&mut world, 0);
@@ -236,7 +246,7 @@ fn a_clock_that_was_slow_before_an_upgrade_is_shown_up_by_the_last_close() {
     world.kill(2);
     set_clocks(&mut world, &[0], ORIGIN - seconds(3600));
     world.run_for(seconds(10));
-    world.config.format = FORMAT;
+    world.config.format = OWN_TIME_SINCE_FORMAT - 1;
     (0..2).for_each(|node| world.start(node));
     world.run_for(seconds(20));
     assert!(matches!(doubt_of_close(&mut world, 1), ClockDoubt::Behind(_)));
@@ -292,7 +302,7 @@ fn neither_a_minoritys_step_back_nor_the_end_of_a_leap_holds_a_close() {
 #[test]
 fn one_node_that_ran_throughout_shows_up_the_clocks_of_a_majority_that_restarts() {
     for seed in 0..24 {
-        let mut world = with_clocks(3, seed, Some(millis(500)));
+        let mut world = without_own_time(3, seed, Some(millis(500)));
         (0..2).for_each(|node| world.kill(node));
         set_clocks(&mut world, &[0, 1], [ORIGIN + YEAR, ORIGIN - seconds(100)][seed as usize % 2]);
         (0..2).for_each(|node| world.start(node));
@@ -305,7 +315,7 @@ fn one_node_that_ran_throughout_shows_up_the_clocks_of_a_majority_that_restarts(
 
 #[test]
 fn neither_a_loads_close_nor_the_end_of_a_replay_confirms_a_leap() {
-    let mut world = with_clocks(1, 0, None);
+    let mut world = without_own_time(1, 0, None);
     let close_at = |world: &mut World, epoch, at| {
         world.call(0, |ledger, now| ledger.close_at(Epoch(epoch), None, at, now))
     };
@@ -346,7 +356,7 @@ fn one_stale_clock_after_an_outage_holds_the_right_time_only_briefly() {
 fn one_clock_from_before_the_log_does_not_make_an_outage_a_leap() {
     let week_later = ORIGIN + seconds(7 * 86_400);
     for seed in 0..12 {
-        let mut world = with_clocks(3, seed, None);
+        let mut world = without_own_time(3, seed, None);
         (0..3).for_each(|node| world.kill(node));
         set_clocks(&mut world, &[0, 2], week_later);
         set_clocks(&mut world, &[1], Duration::ZERO);
@@ -367,7 +377,7 @@ fn one_clock_from_before_the_log_does_not_make_an_outage_a_leap() {
 #[test]
 fn a_leap_must_last_however_long_a_slow_clock_has_held_closes() {
     for seed in 0..12 {
-        let mut world = with_clocks(3, seed, Some(millis(500)));
+        let mut world = without_own_time(3, seed, Some(millis(500)));
         world.kill(2);
         set_clocks(&mut world, &[1], ORIGIN - seconds(100));
         for &node in &[1, 0][..seed as usize % 3] {
@@ -405,7 +415,7 @@ fn a_brief_leap_is_doubted_though_no_majority_has_shared_a_time_since_an_outage(
 #[test]
 fn a_leap_is_doubted_after_restarts_in_turn_beside_one_fast_clock() {
     for seed in 0..12 {
-        let mut world = with_clocks(3, seed, Some(millis(500)));
+        let mut world = without_own_time(3, seed, Some(millis(500)));
         world.kill(2);
         set_clocks(&mut world, &[1, 2], ORIGIN + YEAR);
         for node in [1, 0, 2] {
@@ -430,11 +440,11 @@ fn an_epoch_keeps_the_format_in_which_it_closed() {
     assert_eq!([0, 1].map(|it| world.ledger(2).state().format_of(Epoch(it))), [16, FORMAT]);
 }
 
-fn take_step(world: &mut World, step: TimeStep) -> Result<Reply, Failure> {
+pub fn take_step(world: &mut World, step: TimeStep) -> Result<Reply, Failure> {
     world.call(0, |ledger, now| ledger.take_time_step(step, now))
 }
 
-fn last_skipped(world: &World) -> Option<Skipped> {
+pub fn last_skipped(world: &World) -> Option<Skipped> {
     let state = world.ledger(0).state();
     state.skipped_by(Epoch(state.open_epoch().0 - 1))
 }
@@ -442,7 +452,7 @@ fn last_skipped(world: &World) -> Option<Skipped> {
 #[test]
 fn a_false_leap_skips_only_times_that_have_not_come_and_the_time_can_be_set_back() {
     for seed in 0..12 {
-        let mut world = with_clocks(3, seed, Some(millis(500)));
+        let mut world = without_own_time(3, seed, Some(millis(500)));
         assert_eq!(last_skipped(&world), None);
         // An hour's leap is believed after 15 s, and any leap after an outage.
         let leap = if seed % 2 == 0 { YEAR } else { seconds(3600) };
@@ -497,19 +507,6 @@ fn a_true_leap_is_forgotten_after_its_own_length_or_on_request() {
         world.run_for(seconds(if is_requested { 2 } else { 250 }));
         assert_eq!((last_skipped(&world), world.ledger(0).state().has_leap()), (None, false));
     }
-}
-
-/// No job here reads the time. See `journal/bugs/a-slow-clock-in-a-bare-majority-stops-time.md`.
-#[test]
-#[should_panic(expected = "no epoch closed")]
-fn known_bug_no_epoch_closes_while_a_bare_majority_has_a_slow_clock() {
-    let mut world = with_clocks(3, 0, Some(millis(500)));
-    set_clocks(&mut world, &[1], ORIGIN - seconds(30));
-    world.kill(2);
-    world.run_for(seconds(20));
-    let open = world.ledger(0).state().open_epoch();
-    world.run_for(seconds(30));
-    assert!(world.ledger(0).state().open_epoch() > open, "no epoch closed");
 }
 
 fn limit_time(world: &mut World, to: Option<Timestamp>) {

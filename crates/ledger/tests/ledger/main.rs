@@ -16,6 +16,7 @@ mod handovers;
 mod handshakes;
 mod kept_checkpoints;
 mod majorities;
+mod own_time;
 mod peers_ahead;
 mod producers;
 mod random_faults;
