@@ -17,6 +17,7 @@ import tidewater
 from cluster import Cluster, eventually
 
 EXPORTS = ["rings", "links", "sightings", "flags", "ignored", "hub_limits"]
+KEYED = ["source", "key", "version", "op", "from", "to", "until"]
 # Links from an account to itself change nothing, but make an epoch's input worth an increment.
 PADDING = [("card:padding", "card:padding", 1)] * 2000
 
@@ -25,7 +26,7 @@ def time_of(epoch: int) -> datetime:
     return datetime(2026, 1, 1, tzinfo=UTC) + timedelta(seconds=epoch)
 
 
-def finish_epoch(client: tidewater.Client, epoch: int, is_padded: bool = False) -> str:
+def finish_epoch(client: tidewater.Client, epoch: int, is_padded: bool = False, has_keys: bool = True) -> str:
     """Returns its digest. Sightings lapse, ids fall out of use, and marks and limits come and go."""
     customer, other = f"customer:é{epoch % 40}", f"customer:é{epoch * 7 % 40}"
     inputs: dict[str, list[Any]] = {
@@ -39,13 +40,22 @@ def finish_epoch(client: tidewater.Client, epoch: int, is_padded: bool = False) 
     for name, rows in inputs.items():
         if rows:
             client.send(rows, input=name, epoch=epoch, batch_id=("steady", epoch))
+    if has_keys:
+        until = time_of(epoch + 9).isoformat()
+        rows = [
+            ("cards", f"k{epoch % 11}", epoch, "link", other, f"card:k{epoch % 6}", until if epoch % 2 else None),
+            ("cards", f"k{epoch * 5 % 11}", max(epoch - 3, 0), "delete", customer, other, None),
+            *([("cards", "", epoch - 8, "floor", customer, other, None)] if epoch % 13 == 12 else []),
+        ]
+        client.send(rows, input="keyed_links", columns=KEYED, epoch=epoch, batch_id=("steady", epoch))
     client.close(epoch, at=time_of(epoch))
     return client.wait_for(epoch).digest
 
 
-def answers(client: tidewater.Client, epoch: int) -> Any:
+def answers(client: tidewater.Client, epoch: int, has_keys: bool = True) -> Any:
     """Every export and alert of that epoch, as JSON gives them back."""
-    exports = {name: sorted(client.export(name, epoch).to_pylist(), key=str) for name in EXPORTS}
+    names = EXPORTS + ["keyed_links"] * has_keys
+    exports = {name: sorted(client.export(name, epoch).to_pylist(), key=str) for name in names}
     return json.loads(json.dumps(exports | {"alerts": alerts(client, epoch)}, default=str))
 
 

@@ -60,7 +60,11 @@ def test_a_minority_whose_clocks_are_a_year_ahead_makes_no_link_lapse_though_it_
 
     (tmp_path / f"ahead-{others[0]}").touch()
     eventually(lambda: "leapt ahead" in (client.status()["warning"] or ""))
-    held = client.status()["open_epoch"]
-    assert client.ring(1, client.wait_for(held - 1).epoch).size == 2
-    client.close(held, at="now")
+    assert sizes_in_the_next_epochs() == [2] * 15
+
+    def confirm():
+        client.close(client.status()["open_epoch"], at="now")
+        return not client.status()["warning"]
+
+    eventually(confirm)
     assert sizes_in_the_next_epochs()[-1] == 1

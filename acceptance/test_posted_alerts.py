@@ -5,6 +5,7 @@ import subprocess
 import time
 
 import pytest
+import urllib3
 from cluster import PROGRAM, eventually
 from receiver import HANG, HANG_UP, Receiver
 from test_python_reads import announce
@@ -140,3 +141,54 @@ def test_it_stops_at_another_history_a_second_sender_or_a_foreign_file(start_clu
     assert "name another file" in refusal(cluster) and (tmp_path / "posted.json").read_text() == "my notes"
     assert "line 1 of posted.json" in refusal(cluster, "--headers", "posted.json")
     assert len(receiver.heard) == 2
+
+
+def test_evidence_that_the_receiver_keeps_hanging_up_on_holds_up_no_alert(start_cluster, receiver, post):
+    cluster = start_cluster(nodes=1)
+    receiver.fate = lambda it: HANG_UP if it["evidence"] else 200
+    cluster.client().send([(0, True)], input="flags")
+    announce(cluster.client(), 0, [(0, 1, 1)])
+    assert post(cluster, "--from", "0", "--count", "1", "--with-evidence").wait(60) == 0
+    assert [(it["size"], it["no_evidence"]) for it in receiver.taken] == [(2, "not-taken")]
+
+
+def test_posted_evidence_says_that_a_key_holds_a_link(start_cluster, receiver, post):
+    cluster = start_cluster(nodes=1)
+    cluster.client().send_keyed([{"card": 1, "from": 7, "to": 9}], source="cards", key="card")
+    cluster.client().send([(7, True)], input="flags")
+    announce(cluster.client(), 0)
+    assert post(cluster, "--from", "0", "--count", "1", "--with-evidence").wait(60) == 0
+    assert [(it["sum"], it["keys"]) for it in receiver.taken[0]["evidence"]["links"]] == [(0, 1)]
+    assert cluster.client().links(7)["keys"].to_pylist() == [1]
+
+
+def test_a_load_that_never_ends_is_named_as_a_gap_while_it_lasts(sites, receiver, post):
+    site = sites(nodes=1, epoch_every="500ms")
+    site.set_bookmark("loading-for-good@links", 1, "x")
+    first = site.status()["open_epoch"]
+    post(site, "--skip-loading", "--from", str(first))
+    [told] = eventually(lambda: receiver.taken, seconds=120)
+    assert told["gap"] == {"first": first, "last": told["epoch"] - 1, "expired": False}
+
+
+def test_it_stops_at_a_restore_that_takes_back_an_epoch_of_which_it_has_posted_some(sites, folder, receiver, post):
+    old = sites(nodes=1)
+    [saved] = old.pass_epochs(1)
+    old.back_up(folder.as_uri())
+    receiver.fate = lambda _: 503 if receiver.taken else 200
+    old.client().send([(10**6, True), (10**6 + 1, True)], input="flags")
+    announce(old.client(), 1)
+    sender = post(old, "--from", "0")
+    eventually(lambda: len(receiver.heard) > 1)
+    sender.kill()
+    sender.wait()
+    receiver.fate = lambda _: 200
+    new = sites(nodes=1, empty=True).restore(folder.as_uri(), saved)
+    announce(new.client(), 1)
+    assert post(new, "--count", "1").wait(60) == 1
+
+
+def test_a_subscription_that_is_meant_for_another_cluster_is_refused_at_once(start_cluster):
+    url = f"http://{start_cluster(nodes=1).addresses[0]}/v1/announcements?from=99&after={'0' * 16}"
+    headers = {"Accept": "text/event-stream", "Tidewater-Cluster": "0" * 32}
+    assert urllib3.request("GET", url, headers=headers, timeout=30, retries=False).status == 409

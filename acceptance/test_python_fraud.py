@@ -54,7 +54,7 @@ def test_tables_of_times_and_booleans_give_alerts_that_outlast_a_restart(start_c
     assert (last.closed_at, rows(last.rings)) == (NOON + 2 * HOUR, [(1, 1, 1, [1], [1], [], [2], False, [])])
     assert (client.ring(3, 0).flagged, client.path_to_flagged(3, 0), client.path_to_flagged(3)) == (1, [3, 2, 1], None)
     assert rows(client.rings(1, flagged=True)) == [(1, 2, 1)]
-    assert rows(client.links(9)) == [(9, 8, 0, NOON + 9 * HOUR)]
+    assert rows(client.links(9)) == [(9, 8, 0, NOON + 9 * HOUR, None)]
     assert rows(client.export("sightings")) == [(8, 9, NOON + 9 * HOUR)]
 
 

@@ -39,8 +39,8 @@ def test_a_read_token_gets_every_list_as_a_table_of_its_epoch(start_cluster):
     assert rows(client.rings(limit=2)) == [(100, 24_900, 0), (1, 3, 0)]
     assert rows(client.rings(min_size=4, max_size=9)) == []
     assert rows(client.hubs())[:2] == [(100, 24_899, True), (2, 2, True)]
-    assert rows(client.links(100)) == [(100, far, 1, None) for far in range(101, 25_000)]
-    assert rows(client.links(client.ring(TOP))) == [(1, 2, 1, None), (2, TOP, 1, None)]
+    assert rows(client.links(100)) == [(100, far, 1, None, None) for far in range(101, 25_000)]
+    assert rows(client.links(client.ring(TOP))) == [(1, 2, 1, None, None), (2, TOP, 1, None, None)]
     assert client.ring(TOP, 0).closed_at == noon
     assert (client.path(TOP, 1), client.path(1, 7)) == ([TOP, 2, 1], None)
     assert sorted(rows(client.export("rings", 0))) == [(2, 1), (9, 7), (TOP, 1)]

@@ -222,7 +222,9 @@ def test_text_ids_every_input_and_named_tokens_survive_an_upgrade(tmp_path, requ
     admin, kept = cluster.client("admin"), cluster.client(token=story["tokens"]["kept"])
     for epoch, (expected_digest, expected) in enumerate(story["sequel"], story["open_epoch"]):
         assert all(expected.values())
-        assert (finish_epoch(admin, epoch), answers(kept, epoch)) == (expected_digest, expected)
+        has_keys = "keyed_links" in expected
+        assert finish_epoch(admin, epoch, has_keys=has_keys) == expected_digest
+        assert answers(kept, epoch, has_keys) == expected
     assert [alerts(kept, it) for it in range(0, story["open_epoch"], 5)] == story["alerts"][::5]
     kept.send([("customer:new", True)], input="flags")
     with pytest.raises(tidewater.Refused):

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 import tidewater
 import urllib3
-from backup_sites import Site
+from backup_sites import Site, time_of
 from cluster import PROGRAM, eventually
 from test_clocks import SHIFT
 
@@ -34,8 +34,8 @@ def sighted(client: tidewater.Client) -> set[str]:
     return {min(str(it["from"]), str(it["to"])) for it in table}
 
 
-def set_back(site: Site) -> subprocess.CompletedProcess[str]:
-    words = [PROGRAM, "set-time-back", "--to", ",".join(site.addresses)]
+def set_back(site: Site, *flags: str) -> subprocess.CompletedProcess[str]:
+    words = [PROGRAM, "set-time-back", "--to", ",".join(site.addresses), *flags]
     return subprocess.run(words, capture_output=True, text=True, check=False)
 
 
@@ -133,5 +133,27 @@ def test_what_a_leap_has_lapsed_is_given_up_if_input_is_refused_for_memory(
     ahead.unlink()
     monkeypatch.delenv("TIDEWATER_MEMORY")
     site.start_all()
-    eventually(lambda: set_back(site).returncode == 0)
+    eventually(lambda: "no longer kept" in set_back(site).stderr)
+    assert set_back(site, "--allow-loss").returncode == 0
     assert sighted(site.client()) == set()
+
+
+def test_a_restore_by_time_passes_a_leap_though_no_backup_has_followed_it(sites: Sites, ahead: Path, folder: Path) -> None:
+    site = sites("--archive", folder.as_uri(), nodes=1)
+    site.pass_epochs(2)
+    pointer = next(folder.glob("*/latest"))
+    before = pointer.read_bytes(), set(folder.glob("*/backups/*"))
+    ahead.touch()
+    eventually(lambda: "leapt ahead" in (site.status()["warning"] or ""))
+    site.client().close(2, at="now")
+    ahead.unlink()
+    eventually(lambda: set_back(site).returncode == 0)
+    [wanted] = site.pass_epochs(1)
+    time.sleep(1)
+    site.await_archive(site.pass_epochs(1)[0])
+    site.stop()
+    # The store is as it would be, had it been unreachable whenever a backup was due.
+    pointer.write_bytes(before[0])
+    for later in set(folder.glob("*/backups/*")) - before[1]:
+        later.unlink()
+    sites(nodes=1, empty=True).restore(folder.as_uri(), wanted, at=time_of(wanted, milliseconds=1))

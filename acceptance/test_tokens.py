@@ -377,3 +377,21 @@ def test_a_token_from_init_owns_its_producers_until_one_is_handed_over(cluster, 
     assert [send(it, "nightly", 2) for it in (cluster.token(role), other, heir)] == [200, 403, 200]
     assert "no token" in command(cluster, "admin", "token", "hand-over", "heir", "x", "--input", "flags", fails=True)
     assert "administer" in command(cluster, "write", "token", "hand-over", "heir", "x", "--input", "links", fails=True)
+
+
+def test_a_hand_over_ends_the_right_of_the_producers_namesake_and_a_late_copy_undoes_none(cluster):
+    def send(token):
+        return reply(cluster, token, "PUT", "/v1/inputs/links/batches/checkout/1", LINKS, 0).status
+
+    admin = cluster.client("admin")
+    namesake, heir = (admin.tokens.add(it, send="links") for it in ("checkout", "billing"))
+    late = json.dumps({"input": "links", "producer": "checkout", "claims": admin.get("/v1/tokens")["claims"]})
+    assert [send(namesake), send(heir)] == [200, 403]
+    admin.tokens.hand_over("billing", "checkout", input="links")
+    eventually(lambda: send(namesake) == 403, seconds=5)
+    assert send(heir) == 200
+    assert any("checkout" in it["request"].partition("billing/producers")[2] for it in admin.tokens.audit()["actions"])
+
+    admin.tokens.hand_over("checkout", "checkout", input="links")
+    assert reply(cluster, cluster.token("admin"), "POST", "/v1/tokens/billing/producers", late, 0).status == 409
+    assert [send(namesake), send(heir)] == [200, 403]

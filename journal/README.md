@@ -195,6 +195,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [checkout](checkout.md) | A look-up can assume links. Its answer is exactly the one that the epoch would have had with them, also when one puts an account over its limit. |
 | [events](events.md) | One mapping in Rust turns events into sightings, in `load` and in the nodes. Columns, and not row groups, share the reading of Parquet. |
 | [job-gauges](job-gauges.md) | The leader takes a census that reads vertices and no links, and only while it is scraped. |
+| [keeping-the-clusters-own-time](keeping-the-clusters-own-time.md) | While the clocks are in doubt, epochs close by what a majority expects from its monotonic clocks. A leap is believed only when an operator confirms it. |
 | [load](load.md) | Name batches by the file's rows, and send each producer's in order. |
 | [meaning](meaning.md) | One function judges each cell by itself, for every reader, and the user can vouch for a word or a column. |
 | [named-tokens](named-tokens.md) | A node takes a named token only within 5 s of hearing from a majority. |

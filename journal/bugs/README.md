@@ -32,7 +32,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
+| [a-false-leap-was-believed-for-having-lasted](a-false-leap-was-believed-for-having-lasted.md) | A false leap of the clocks was believed for having lasted |
 | [a-repeat-under-one-gtid-showed-old-rows](a-repeat-under-one-gtid-showed-old-rows.md) | A repeat under one GTID showed old rows |
+| [a-slow-clock-in-a-bare-majority-stops-time](a-slow-clock-in-a-bare-majority-stops-time.md) | A slow clock in a bare majority stopped the closing times |
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [checkups-took-more-than-their-share](checkups-took-more-than-their-share.md) | Checkups took more than their share of a slow link |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
@@ -52,6 +54,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
+| [set-time-back-succeeded-without-the-sightings](set-time-back-succeeded-without-the-sightings.md) | `set-time-back` succeeded without bringing the sightings back |
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |
@@ -88,6 +91,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-released-load-of-flags-was-applied-again](a-released-load-of-flags-was-applied-again.md) | A file of flags that the last release had loaded was applied again |
 | [a-repeat-of-flattened-events-showed-old-rows](a-repeat-of-flattened-events-showed-old-rows.md) | A repeat of flattened events showed old rows |
 | [a-replaced-leader-passed-for-lost-records](a-replaced-leader-passed-for-lost-records.md) | A replaced Kafka leader passed for lost records |
+| [a-restore-by-time-stopped-at-a-leap](a-restore-by-time-stopped-at-a-leap.md) | A restore by time stopped at a leap that had been set back |
 | [a-revoked-token-read-from-a-cut-off-node](a-revoked-token-read-from-a-cut-off-node.md) | A revoked token from `init` could read from a node that was cut off |
 | [a-revoked-token-read-metrics](a-revoked-token-read-metrics.md) | A node that had missed a revocation served its metrics to that token |
 | [a-revoked-tokens-waiting-reads-stayed-open](a-revoked-tokens-waiting-reads-stayed-open.md) | A revoked token's waiting reads stayed open |
@@ -95,7 +99,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-row-number-hides-an-overlap](a-row-number-hides-an-overlap.md) | A row number hides the overlap of two exports |
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
 | [a-second-header-is-a-link](a-second-header-is-a-link.md) | With text ids, a second CSV header was loaded as a link |
-| [a-slow-clock-in-a-bare-majority-stops-time](a-slow-clock-in-a-bare-majority-stops-time.md) | A slow clock in a bare majority stopped the closing times |
 | [a-start-synced-its-files-one-by-one](a-start-synced-its-files-one-by-one.md) | A start synced its files one by one |
 | [a-trimmed-log-passed-for-damaged](a-trimmed-log-passed-for-damaged.md) | A log that had just been trimmed passed for damaged |
 | [a-wrong-name-in-a-certificate-took-two-minutes](a-wrong-name-in-a-certificate-took-two-minutes.md) | A wrong name in a certificate took two minutes to be reported |
@@ -107,6 +110,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [adding-nodes-deletes-the-last-readable-copy](adding-nodes-deletes-the-last-readable-copy.md) | Adding nodes deleted the last readable copy |
 | [alerts-stop-silently-in-a-rolling-upgrade](alerts-stop-silently-in-a-rolling-upgrade.md) | The stream of alerts goes silent in a rolling upgrade |
 | [an-expired-event-stopped-the-connector](an-expired-event-stopped-the-connector.md) | An expired event stopped the connector within a statement |
+| [an-old-build-took-over-above-a-new-checkpoint](an-old-build-took-over-above-a-new-checkpoint.md) | An old build took over again above a checkpoint that it could not read |
 | [an-unlucky-link-passed-for-a-poor-one](an-unlucky-link-passed-for-a-poor-one.md) | An unlucky link passed for a poor one |
 | [an-update-without-its-old-pair-was-applied](an-update-without-its-old-pair-was-applied.md) | An update that did not show its old pair was applied without keys |
 | [an-upgrade-just-after-a-checkpoint-is-refused](an-upgrade-just-after-a-checkpoint-is-refused.md) | An upgrade that was asked for just after a checkpoint was refused |
@@ -194,6 +198,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [epoch-rows-did-nothing-under-the-default-timer](epoch-rows-did-nothing-under-the-default-timer.md) | `load --epoch-rows` did nothing under the default timer |
 | [every-pod-can-read-every-key](every-pod-can-read-every-key.md) | On Kubernetes, every pod could read every node's key |
 | [evidence-hides-an-unfinished-load](evidence-hides-an-unfinished-load.md) | Evidence hides an unfinished load |
+| [evidence-left-out-the-keys-of-a-link](evidence-left-out-the-keys-of-a-link.md) | Evidence showed a keyed link with nothing that holds it |
 | [export-of-a-forgotten-epoch-broke-off](export-of-a-forgotten-epoch-broke-off.md) | An export of a forgotten epoch broke off |
 | [exports-of-long-ids-got-input-refused](exports-of-long-ids-got-input-refused.md) | Exports of long text ids got input refused |
 | [failure-after-a-load-in-several-epochs](failure-after-a-load-in-several-epochs.md) | A load in several epochs is repeated by a much later failure |
@@ -224,6 +229,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [grow-took-another-jobs-folder](grow-took-another-jobs-folder.md) | `grow` took the folder of another job |
 | [guessing-in-a-replay-froze-a-node](guessing-in-a-replay-froze-a-node.md) | Guessing in a replay froze a node |
 | [halted-job-with-a-text-filter-could-not-be-mended](halted-job-with-a-text-filter-could-not-be-mended.md) | No command could mend a halted job that filters on a word |
+| [hand-over-left-a-producer-to-its-namesake](hand-over-left-a-producer-to-its-namesake.md) | `token hand-over` left a producer to the token of its name |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
 | [hubs-is-refused-after-removals](hubs-is-refused-after-removals.md) | `hubs` is refused after early removals |
 | [hubs-neighbours-take-a-kilobyte-each](hubs-neighbours-take-a-kilobyte-each.md) | Each neighbour of a hub takes over a kilobyte to solve, and brings a node close to its budget |
@@ -419,6 +425,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [pinned-table-shows-its-session](pinned-table-shows-its-session.md) | A pinned table showed its session to other senders |
 | [plain-upgrade-in-a-rollout-did-nothing](plain-upgrade-in-a-rollout-did-nothing.md) | The old program's plain `upgrade` reported success during a rollout |
 | [planned-restart-costs-as-much-as-a-failure](planned-restart-costs-as-much-as-a-failure.md) | A planned restart costs as much as a failure, and can stop both replicas |
+| [posted-alerts-were-missed-in-silence](posted-alerts-were-missed-in-silence.md) | `alerts --post` could stop, or go on wrongly, in silence |
 | [power-cut-undoes-a-folder-that-was-just-copied](power-cut-undoes-a-folder-that-was-just-copied.md) | A power cut undid a folder that had just been copied |
 | [probe-under-a-removed-id-stops-elections](probe-under-a-removed-id-stops-elections.md) | A probe from another cluster, under a removed id, could stop elections |
 | [python-cannot-list-a-large-ring](python-cannot-list-a-large-ring.md) | Python's `members()` could not list a ring of two million before its epoch was gone |
@@ -569,6 +576,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [status-is-silent-about-a-full-disk](status-is-silent-about-a-full-disk.md) | `status` is silent about a node with a full disk |
 | [status-named-epochs-that-could-not-be-restored](status-named-epochs-that-could-not-be-restored.md) | `status` named epochs that could not be restored |
 | [status-returned-before-the-nodes-were-ready](status-returned-before-the-nodes-were-ready.md) | `status` returned before a new cluster was ready |
+| [status-said-that-a-finished-upgrade-was-undone](status-said-that-a-finished-upgrade-was-undone.md) | `status` said that a finished upgrade was undone |
 | [status-was-silent-about-a-killed-load](status-was-silent-about-a-killed-load.md) | `status` was silent about a killed load |
 | [steps-of-the-clocks-that-were-misjudged](steps-of-the-clocks-that-were-misjudged.md) | Four steps of the clocks were misjudged |
 | [stranger-hides-a-resumed-node](stranger-hides-a-resumed-node.md) | A node that is no member could hide that another was resumed |

@@ -1,6 +1,6 @@
 # A slow clock in a bare majority stopped the closing times
 
-**Fixed,** where anything shows that the clock is slow.
+**Partly fixed,** where anything shows that the clock is slow.
 
 **How it showed.** An independent test of the core set one clock of three back, and killed another node. Closing times
 stood still, so a lapsed sighting linked, and an alert named its account.
@@ -17,8 +17,11 @@ showed that the last close's time must count too, since the log's may be slow fr
 make every sighting lapse for good. To hold closes whenever the clocks differ would also stop a cluster with one fast
 clock, whose answers are right.
 
-**Cost.** A slow clock and a lost node together stop all closes, even without sightings.
-`known_bug_no_epoch_closes_while_a_bare_majority_has_a_slow_clock` shows that.
+**Cost, and a second fix.** A slow clock and a lost node together stopped all closes, even without sightings. From
+format 20 the cluster [keeps its own time](../keeping-the-clusters-own-time.md), which
+`epochs_close_on_time_while_a_bare_majority_has_a_slow_clock` shows. Closes are still held if the slow node has just
+restarted and its clock is not behind the log, since the other node's clocks may have raced. That is
+`known_bug_no_epoch_closes_if_a_node_that_the_majority_needs_returns_with_a_slightly_slow_clock`.
 
 **What is left.** If all nodes are down for longer than the clock is slow, and only a bare majority comes back, nothing
 tells its slow clock from a fast one on the other node.

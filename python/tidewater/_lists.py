@@ -28,7 +28,7 @@ COLUMNS = {
     "accounts": {"account": "id", **RING},
     "rings": RING,
     "hubs": {"account": "id", "degree": "int64", "connects": "bool"},
-    "links": {"from": "id", "to": "id", "sum": "int64", "until": "time"},
+    "links": {"from": "id", "to": "id", "sum": "int64", "until": "time", "keys": "int64"},
 }
 ALERT = RING | dict.fromkeys(("flagged_members", "was", "joined", "left"), "ids")
 ALERT |= {"truncated": "bool", "cleared": "ids"}

@@ -39,7 +39,9 @@ class Tokens:
 
     def hand_over(self, name: str, producer: str, *, input: str) -> None:
         """Give a producer of that input to the token of that name, whoever had it."""
-        body = json.dumps({"input": input, "producer": producer}).encode()
+        # With this count, a late copy of the request cannot undo a later hand-over. Release 0.6 gives none.
+        count = {key: it for key, it in self._nodes.request("GET", "/v1/tokens").json().items() if key == "claims"}
+        body = json.dumps({"input": input, "producer": producer} | count).encode()
         self._nodes.request("POST", f"/v1/tokens/{quote(name, safe='')}/producers", json=body)
 
     def audit(self) -> dict[str, Any]:

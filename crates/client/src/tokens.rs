@@ -97,7 +97,11 @@ impl Tokens {
     /// Gives a `producer` of `input` to the token of that `name`, whoever had it.
     pub async fn hand_over(&self, name: &str, input: &str, producer: &str) -> Result<(), Error> {
         let path = format!("/v1/tokens/{}/producers", utf8_percent_encode(name, ESCAPED));
-        let body = Batch::json(json!({"input": input, "producer": producer}).to_string());
+        let mut request = json!({"input": input, "producer": producer});
+        // With this count, a late copy of the request cannot undo a later hand-over. Release 0.6 gives none.
+        let listed: serde_json::Value = parse(&fetch(&self.0, Call::read("/v1/tokens")).await?)?;
+        listed.get("claims").into_iter().for_each(|it| request["claims"] = it.clone());
+        let body = Batch::json(request.to_string());
         fetch(&self.0, Call { path, kind: Kind::Post(body) }).await.map(drop)
     }
 

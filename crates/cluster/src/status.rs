@@ -126,6 +126,8 @@ impl Status {
     ) -> Status {
         let (state, nodes, builds) =
             (cx.state(), NodeStatus::all(cx), BuildStatus::of(cx.state().builds()));
+        let rejection = builds.rejection.clone().filter(|_| !state.has_failed_to_go_back());
+        let builds = BuildStatus { rejection, ..builds };
         let latest =
             cx.ledger.early_announcements().last().copied().or(state.announcements().latest());
         let unannounced = cx.untold();

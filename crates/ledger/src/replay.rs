@@ -45,6 +45,8 @@ pub struct Replay {
     at: Option<Timestamp>,
     /// The first epoch that is not known to have closed by then.
     beyond: Epoch,
+    /// No earlier epoch ends the replay, however late it closed.
+    reaches: Epoch,
     job_changed_at: Option<Epoch>,
 }
 
@@ -65,7 +67,8 @@ impl Replay {
         let (state, beyond) = (backup.clone().keeping_announcements(), backup.unannounced());
         let builds = backup.builds().clone();
         let origin = Some(Origin { backup, closed, replaying: BTreeMap::new() });
-        let mut replay = Replay { origin, builds, state, at, beyond, job_changed_at: None };
+        let mut replay =
+            Replay { origin, builds, state, at, beyond, reaches: Epoch(0), job_changed_at: None };
         replay.pass_closed_epochs();
         Ok(replay)
     }
@@ -75,7 +78,21 @@ impl Replay {
     pub fn only_check(snapshot: &[u8]) -> Result<Replay, ReplayError> {
         let state: State = borsh::from_slice(snapshot).map_err(unreadable)?;
         let (builds, beyond) = (state.builds().clone(), state.open_epoch());
-        Ok(Replay { origin: None, builds, state, at: None, beyond, job_changed_at: None })
+        Ok(Replay {
+            origin: None,
+            builds,
+            state,
+            at: None,
+            beyond,
+            reaches: Epoch(0),
+            job_changed_at: None,
+        })
+    }
+
+    /// Goes on to `epoch`, which closed by the time that is wanted, though some before it closed later.
+    pub fn pass_through(&mut self, epoch: Epoch) {
+        self.reaches = epoch;
+        self.pass_closed_epochs();
     }
 
     /// The state as of the last entry applied.
@@ -115,7 +132,8 @@ impl Replay {
 
     fn pass_closed_epochs(&mut self) {
         while self.beyond < self.state.open_epoch()
-            && self.at.is_none_or(|at| self.state.closed_at(self.beyond) <= Some(at))
+            && (self.beyond < self.reaches
+                || self.at.is_none_or(|at| self.state.closed_at(self.beyond) <= Some(at)))
         {
             self.beyond = self.beyond.next();
         }

@@ -101,6 +101,9 @@ pub struct Link<I = Id> {
     pub sum: i64,
     /// When its sighting lapses, in RFC 3339, if it has one.
     pub until: Option<String>,
+    /// How many keys of `keyed_links` hold it, if any do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keys: Option<u64>,
 }
 
 /// One ring, whole: the document to file with a freeze.

@@ -15,4 +15,4 @@ pub(crate) use self::handovers::Handovers;
 pub use self::rollout::RolloutStatus;
 pub(crate) use self::rollout::{Arrival, mixed_builds};
 pub use self::status::BuildStatus;
-pub(crate) use self::trial::{Trial, is_seal_put_off};
+pub(crate) use self::trial::{Trial, is_seal_put_off, may_strand_old_build};

@@ -133,6 +133,10 @@ impl RolloutStatus {
         } else {
             format!("build {to} is on trial, and must match the epochs that build {from} announces")
         };
+        let step = match builds.rejection.as_ref().filter(|_| state.has_failed_to_go_back()) {
+            Some(why) => format!("{step}; there is no way back, since {why}"),
+            None => step,
+        };
         Some(RolloutStatus { to, nodes_to_restart, step })
     }
 }

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use tidewater_ledger::{BuildStep, Cut, GenerationRecord};
-use tidewater_progress::Epoch;
+use tidewater_ledger::{BuildStep, Checkpoint, Cut, GenerationRecord};
+use tidewater_progress::{Epoch, WorkerId};
 
 use crate::context::Context;
 use crate::placement::first_epoch;
@@ -20,6 +20,20 @@ pub(crate) fn is_seal_put_off(cx: &Context, cut: Cut) -> bool {
         && state.announcements().unrecorded() <= cut.epoch.next()
         && builds.fence.is_none()
         && state.unreadable_blobs() == 0
+}
+
+/// Whether a seal now could leave the build that a rollout has left to take over again above a checkpoint that it
+/// has never loaded, and may be unable to. Its trial begins from the sealed one, so the newcomer's first waits for
+/// a trial that is running. It is also summarized last, so that none begins before it is sealed.
+pub(crate) fn may_strand_old_build(cx: &Context) -> bool {
+    let (state, builds) = (cx.state(), cx.state().builds());
+    let is_first = state.newcomer() == Some(builds.current)
+        && state.checkpoint().and_then(Checkpoint::build) != Some(builds.current);
+    let is_tried = builds.candidate().is_some()
+        && cx.generations_and_shadows().any(|it| builds.is_shadow(it.generation));
+    let lacks_chunks =
+        |it: &Checkpoint| !(0..cx.config.workers).all(|worker| it.has_all_of(WorkerId(worker)));
+    is_first && (is_tried || state.pending_checkpoint().is_some_and(lacks_chunks))
 }
 
 #[derive(Default)]

@@ -15,7 +15,7 @@ use super::budget::{Budget, LEAST_BYTES};
 use super::cost::{self, SavePlan};
 use super::delegation::{Delegates, Delegation};
 use crate::announce::Announcer;
-use crate::builds::is_seal_put_off;
+use crate::builds::{is_seal_put_off, may_strand_old_build};
 use crate::context::{Context, Waiter};
 use crate::driver::{EngineHandle, Work};
 use crate::placement::Plan;
@@ -393,7 +393,7 @@ impl Saver {
     /// The root's last duty, without which the checkpoint cannot be sealed. The ledger's record must
     /// have confirmed the cut's epoch.
     pub fn summarize(&mut self, cx: &mut Context) {
-        if is_seal_put_off(cx, self.cut) && !self.is_urgent(cx.now) {
+        if is_seal_put_off(cx, self.cut) && !self.is_urgent(cx.now) || may_strand_old_build(cx) {
             return;
         }
         if self.summary.is_none() && self.unsaved.is_empty() && cx.now >= self.not_before {

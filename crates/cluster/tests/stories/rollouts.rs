@@ -396,3 +396,68 @@ fn known_bug_a_rollout_that_begins_with_every_epoch_saved_stalls_if_the_old_buil
     let Status { builds, rollout, .. } = roll.status();
     assert_eq!(builds.build, NEW.0, "{rollout:?}");
 }
+
+/// The new build has taken over on two nodes of five, and has saved nothing yet.
+fn take_over_unsaved() -> Roll {
+    let world =
+        World::new(5, |config| (config.replicas, config.checkpoints.every_epochs) = (2, 70));
+    let mut roll = Roll { world, nodes: 5, slowest_epoch: Duration::ZERO };
+    roll.world.finish_epochs(0, 5);
+    roll.ask_for(NEW);
+    roll.restart(&roll.nodes_to_restart()[..2], NEW);
+    while roll.status().builds.build != NEW.0 {
+        roll.epoch();
+    }
+    assert!(roll.status().checkpoint.is_none());
+    roll
+}
+
+#[test]
+fn the_old_build_never_takes_over_again_above_a_checkpoint_that_it_has_not_loaded() {
+    let mut roll = take_over_unsaved();
+    let old = roll.nodes_to_restart();
+    while roll.status().open_epoch < Epoch(65) {
+        roll.epoch();
+    }
+    old.iter().for_each(|&node| roll.world.slow_down(node, 300, 1));
+    roll.ask_for(OLD);
+    let shadow_base = |roll: &Roll| {
+        let state = roll.world.node(roll.server()).ledger().state();
+        let shadow = (0..4).filter_map(|it| state.generation(it));
+        let mut shadow = shadow.filter(|it| state.builds().is_shadow(it.generation));
+        shadow.next().map(|it| (it.base, state.checkpoint().map(|it| it.cut())))
+    };
+    let mut has_passed_the_cut = false;
+    while roll.status().builds.build == NEW.0 {
+        if let Some((base, sealed)) = shadow_base(&roll) {
+            assert_eq!(base, sealed, "its trial proves nothing of the sealed checkpoint");
+            has_passed_the_cut |= roll.status().open_epoch > Epoch(72);
+        }
+        let pace = if has_passed_the_cut { 1 } else { 300 };
+        old.iter().for_each(|&node| roll.world.slow_down(node, pace, 1));
+        assert!(roll.status().open_epoch < Epoch(200), "{:?}", roll.status().rollout);
+        roll.epoch();
+    }
+    assert!(has_passed_the_cut, "the trial did not outlast a save");
+    roll.restart(&roll.nodes_to_restart(), OLD);
+    roll.expect_only(OLD);
+}
+
+#[test]
+fn a_way_back_that_fails_is_not_reported_as_an_upgrade_that_was_undone() {
+    let mut roll = take_over_unsaved();
+    let old = roll.nodes_to_restart();
+    for &node in &old {
+        roll.world.stop(node);
+        roll.start(node, (OLD.0, OLD.1, WRONG.2));
+        roll.world.run_for(seconds(5));
+    }
+    roll.ask_for(OLD);
+    roll.world.run_for(seconds(10));
+    let Status { builds, rollout, .. } = roll.status();
+    assert!(rollout.unwrap().step.contains("there is no way back"));
+    assert_eq!((builds.build, builds.rejection), (NEW.0, None));
+    roll.restart(&roll.nodes_to_restart(), NEW);
+    roll.expect_only(NEW);
+    assert_eq!(roll.status().builds.rejection, None);
+}

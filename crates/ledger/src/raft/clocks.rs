@@ -152,7 +152,7 @@ impl Clocks {
                 (ClockDoubt::SetBack(_), _) | (ClockDoubt::Leapt(_), None) => {}
                 (_, Some(expected)) => votes.push((expected.at(now), node)),
                 // It has restarted. A wrong time then needs its clock and the voters' to be wrong, a majority.
-                (_, None) if watch.is_surely_slow(reading.at(now)) => _ = abstaining.insert(node),
+                (_, None) if watch.is_surely_slow(reading.at(now)) => abstaining.insert(node),
                 (_, None) => votes.push((reading.at(now), node)),
             }
         }

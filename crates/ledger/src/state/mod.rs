@@ -350,6 +350,11 @@ impl State {
         self.doubt.map(|(why, since)| (why, TICK * (self.clock - since) as u32))
     }
 
+    /// Whether the [rejection](Builds::rejection) is of the build that a rollout has left. The upgrade then stands.
+    pub fn has_failed_to_go_back(&self) -> bool {
+        self.builds.rejection.is_some() && self.newcomer == Some(self.builds.current)
+    }
+
     /// What a majority's clocks read, if the cluster keeps its own time because they have departed from it.
     pub fn departed_clocks(&self) -> Option<Timestamp> {
         self.sections.departed_clocks

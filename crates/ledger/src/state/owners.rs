@@ -54,6 +54,25 @@ impl Owners {
         }
     }
 
+    /// To whom `producer` was last handed over, and how many claims came before that.
+    pub fn handed_to(&self, input: &str, producer: &str) -> Option<(&str, u64)> {
+        self.by_producer.get(&key_of_hand_over(input, producer)).map(|it| (&*it.0, it.1))
+    }
+
+    /// What would record that a producer is handed over to `token`, unless another hand-over comes first.
+    pub fn hand_over(&self, input: &str, producer: &str, token: &str) -> Claim {
+        Claim {
+            producer: key_of_hand_over(input, producer),
+            owner: Self::behind(token).to_owned(),
+            replaces: self.handed_to(input, producer).map(|it| it.0.to_owned()),
+        }
+    }
+
+    /// How many claims have been granted.
+    pub fn claims(&self) -> u64 {
+        self.claims
+    }
+
     /// The configured tokens that can own producers in that `format`.
     pub(super) fn configured(format: u32) -> &'static [&'static str] {
         if format >= ALL_OWN_SINCE_FORMAT { &CONFIGURED } else { &[] }
@@ -71,6 +90,11 @@ impl Owners {
         self.by_producer.insert(claim.producer, (claim.owner, self.claims));
         self.claims += 1;
     }
+}
+
+/// A hand-over is kept as a second claim, under the complement of the producer's hash.
+fn key_of_hand_over(input: &str, producer: &str) -> u128 {
+    !BatchId::new(input, producer, 0).producer
 }
 
 #[cfg(test)]

@@ -28,6 +28,9 @@ use crate::{
     BlobId, BuildStep, Computed, Cut, Failure, Incarnation, Member, NewGeneration, NodeId, Reply,
 };
 
+/// The first format in which a finished upgrade leaves no word of a way back that failed.
+const FORGETS_WAY_BACK_SINCE_FORMAT: u32 = 20;
+
 /// Applies the next log entry, whose `data` holds these `commands`.
 pub(crate) fn apply(
     state: &mut State,
@@ -148,6 +151,12 @@ impl Transition<'_> {
                     builds.follow(has_saver, &mut context);
                     let aim =
                         builds.rollout.as_ref().map(|it| it.to).filter(|_| self.state.format >= 17);
+                    if aim.is_none()
+                        && self.state.has_failed_to_go_back()
+                        && self.state.format >= FORGETS_WAY_BACK_SINCE_FORMAT
+                    {
+                        self.state.builds.rejection = None;
+                    }
                     self.state.newcomer = aim.map(|to| self.state.newcomer.unwrap_or(to));
                     self.change_checkpoints(Checkpoints::drop_if_orphaned);
                     self.change_checkpoints(Checkpoints::trim_unneeded);
@@ -170,6 +179,9 @@ impl Transition<'_> {
         if self.state.format < 17 && format >= 17 {
             self.state.access.tokens.keep_owners();
             self.state.epochs.ids_mut().keep_cohorts();
+        }
+        if format >= FORGETS_WAY_BACK_SINCE_FORMAT && format > self.state.format {
+            self.state.builds.rejection = None;
         }
         if format > self.state.format.max(16) {
             self.state.formats_since.push((format, self.state.open_epoch()));

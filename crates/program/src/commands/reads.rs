@@ -118,6 +118,9 @@ trait Line: Serialize {
     fn take_muted(&mut self) -> Option<Muted> {
         None
     }
+
+    /// CSV has a column for what JSON may leave out.
+    fn fill_columns(&mut self) {}
 }
 
 #[derive(Serialize)]
@@ -127,7 +130,12 @@ struct Step {
 
 impl Line for Step {}
 impl Line for Hub<String> {}
-impl Line for Link<String> {}
+
+impl Line for Link<String> {
+    fn fill_columns(&mut self) {
+        self.keys.get_or_insert(0);
+    }
+}
 
 impl Line for Account<String> {
     fn take_kinds(&mut self) -> Option<Kinds> {
@@ -171,7 +179,7 @@ impl Reads {
                 printer.page(hubs)
             }
             Self::Links { account, ring, flags } => {
-                let mut printer = Printer::new(flags, "from,to,sum,until")?;
+                let mut printer = Printer::new(flags, "from,to,sum,until,keys")?;
                 let rings = printer.rings();
                 let pages = if ring { rings.ring_links(account) } else { rings.links(account) };
                 printer.pages(pages, usize::MAX).await
@@ -289,6 +297,7 @@ impl Printer {
                 let counts = row.take_kinds().unwrap_or_default();
                 let counts = self.ids.kinds().iter().map(|it| counts.get(it).unwrap_or(&0));
                 let muted = Vec::from_iter(self.has_muted.then(|| row.take_muted()));
+                row.fill_columns();
                 csv.serialize((row, Vec::from_iter(counts), muted))?;
             }
         }

@@ -165,7 +165,7 @@ fn the_commands_print_lists_and_a_bad_question_is_told_what_is_wrong() {
     assert_eq!(cluster.rows("rings"), ["ring,size,flagged", "1,3,0", "7,2,0"]);
     assert_eq!(cluster.rows("rings --max-size 2"), ["ring,size,flagged", "7,2,0"]);
     assert_eq!(cluster.rows("hubs")[..3], ["account,degree,connects", "2,2,true", "1,1,true"]);
-    assert_eq!(cluster.rows("links 3"), ["from,to,sum,until", "3,2,1,"]);
+    assert_eq!(cluster.rows("links 3"), ["from,to,sum,until,keys", "3,2,1,,0"]);
     assert_eq!(cluster.rows("links 3 --ring"), ["from,to,sum,until", "1,2,1,", "2,3,1,"]);
     assert_eq!(cluster.rows("path 3 1"), ["account", "3", "2", "1"]);
     assert_eq!(cluster.get("/v1/paths?from=3&to=7").1.get("path"), Some(&Value::Null));

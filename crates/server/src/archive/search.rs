@@ -5,7 +5,8 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
-use tidewater_ledger::{BlobId, Build, Replay, ReplayError, Timestamp};
+use tidewater_ledger::{BlobId, Build, Replay, ReplayError, State, Timestamp};
+use tidewater_progress::Epoch;
 
 use super::layout::{
     self, BACKUPS, BackupName, LATEST, Manifest, SegmentLog, SegmentName, blob_name,
@@ -73,7 +74,46 @@ impl Found {
     ) -> Result<Found> {
         let mut found = Found::begin(store, backup, |state| Replay::of(state, at)).await?;
         found.replay_history(through).await?;
+        let Some(at) = at else { return Ok(found) };
+        while let Some(epoch) = found.later_epoch_closed_by(at, through).await? {
+            found = Found::begin(store, backup, |state| Replay::of(state, Some(at))).await?;
+            found.replay.pass_through(epoch);
+            found.replay_history(through).await?;
+        }
         Ok(found)
+    }
+
+    /// If the replay has stopped at a leap of the clocks, an epoch that has set the time back to `at` or before.
+    async fn later_epoch_closed_by(&self, at: Timestamp, through: u64) -> Result<Option<Epoch>> {
+        let (state, Ok(epoch)) = (self.replay.state(), self.replay.epoch()) else {
+            return Ok(None);
+        };
+        let Some(closed_at) = state.closed_at(epoch).filter(|&it| it != at && state.has_leap())
+        else {
+            return Ok(None);
+        };
+        let is_wanted = |later: &State| {
+            later.open_epoch() > epoch.next().next() && later.last_closed_at() <= Some(at)
+        };
+        let is_done = |it: &Replay| {
+            let later = it.state();
+            let is_over = later.applied() >= state.applied() && !later.has_leap();
+            is_over || is_wanted(later) || later.applied() >= through
+        };
+        let in_doubt = || ReplayError::Gap(epoch, closed_at);
+        let mut scout = Found::begin(&self.store, self.backup, Replay::only_check).await?;
+        scout.replay_until(is_done).await.with_context(in_doubt)?;
+        let end = scout.replay.state();
+        if is_wanted(end) {
+            return Ok(Some(Epoch(end.open_epoch().0 - 1)));
+        }
+        // The time may have been set back where the archive has a gap.
+        let latest = BackupName::latest_in(&self.store).await?;
+        ensure!(
+            is_done(&scout.replay) || latest.is_none_or(|it| it.index <= end.applied()),
+            in_doubt()
+        );
+        Ok(None)
     }
 
     /// Reads the manifest, and has `replay` begin with the state in it.
@@ -99,10 +139,13 @@ impl Found {
     }
 
     async fn replay_history(&mut self, through: u64) -> Result<()> {
+        self.replay_until(|it| it.has_arrived() || it.state().applied() >= through).await
+    }
+
+    async fn replay_until(&mut self, is_done: impl Fn(&Replay) -> bool) -> Result<()> {
         let Found { store, replay, inputs, files, segment: Some(segment), .. } = self else {
             return Ok(());
         };
-        let is_done = |it: &Replay| it.has_arrived() || it.state().applied() >= through;
         while !is_done(replay) {
             let name = segment.log();
             let Some(log) = layout::read_if_present::<SegmentLog>(store, &name).await? else {

@@ -29,7 +29,8 @@ use crate::security::{Identity, Keyring, fit_for_log};
 use crate::timings::KEEP_ALIVE;
 
 /// The routes whose bodies the audit log shows, once their handlers have found them well formed.
-const AUDITED_BODIES: [&str; 4] = ["/v1/backups", "/v1/build", "/v1/nodes", "/v1/tokens"];
+const AUDITED_BODIES: [&str; 5] =
+    ["/v1/backups", "/v1/build", "/v1/clocks/set-back", "/v1/nodes", "/v1/tokens"];
 /// A revocation stops a reply within so many bytes.
 const CHECKED_BYTES: usize = 256 << 10;
 /// `form` repeats this many times a second. It changes no cluster until `/v1/formation` is posted.
@@ -217,7 +218,9 @@ impl Action {
     async fn run(mut self, request: Request, next: Next) -> Response {
         let copy = Arc::new(Mutex::new(Vec::<u8>::new()));
         let request = request.map(|body| {
-            if !AUDITED_BODIES.contains(&self.caller.visit.uri.path()) {
+            let path = self.caller.visit.uri.path();
+            let is_hand_over = path.starts_with("/v1/tokens/") && path.ends_with("/producers");
+            if !AUDITED_BODIES.contains(&path) && !is_hand_over {
                 return body;
             }
             let copy = copy.clone();

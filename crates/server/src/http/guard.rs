@@ -110,9 +110,11 @@ fn check_name(api: &Api, headers: &HeaderMap) -> Result<(), Problem> {
 }
 
 /// A write that was meant for the cluster that this one has replaced must not land in this one.
-/// The reply's header would tell the client, but only once the harm was done.
+/// The reply's header would tell the client, but only once the harm was done. A subscriber might long get no reply.
 fn check_cluster(api: &Api, method: &Method, headers: &HeaderMap) -> Result<(), Problem> {
-    let Some(meant) = headers.get(CLUSTER_HEADER).filter(|_| !method.is_safe()) else {
+    let subscribes = headers.get(header::ACCEPT).is_some_and(|it| it == "text/event-stream");
+    let Some(meant) = headers.get(CLUSTER_HEADER).filter(|_| !method.is_safe() || subscribes)
+    else {
         return Ok(());
     };
     match api.cluster() {

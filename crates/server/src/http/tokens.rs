@@ -70,6 +70,8 @@ struct Token {
 #[derive(Serialize, ToSchema)]
 pub(super) struct Tokens {
     tokens: Vec<Token>,
+    /// How often a producer has been given an owner.
+    claims: u64,
 }
 
 /// List the tokens
@@ -83,7 +85,7 @@ pub(super) struct Tokens {
 pub(super) async fn list(State(api): State<Arc<Api>>) -> Result<Json<Tokens>, Problem> {
     let keyring = api.keyring()?;
     api.gateway.refresh().await?;
-    Ok(Json(Tokens { tokens: known_tokens(&api, keyring) }))
+    Ok(Json(Tokens { claims: claims(&api), tokens: known_tokens(&api, keyring) }))
 }
 
 /// Add a token
@@ -155,7 +157,7 @@ pub(super) async fn revoke(
         return Err(Problem::not_found("no token has this name; `token list` shows them all"));
     }
     keyring.outwait_leases().await;
-    Ok(Json(Tokens { tokens: so_named().collect() }))
+    Ok(Json(Tokens { claims: claims(&api), tokens: so_named().collect() }))
 }
 
 /// A producer of one input.
@@ -164,6 +166,9 @@ pub(super) async fn revoke(
 pub(super) struct Producer {
     input: String,
     producer: String,
+    /// What `GET /v1/tokens` said before the first attempt. Any later hand-over of the producer then calls this off.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    claims: Option<u64>,
 }
 
 /// Hand a producer over to a token
@@ -202,8 +207,13 @@ pub(super) async fn hand_over(
             "no token in force has this name and may send to that input; `token list` shows them all",
         ));
     }
-    keyring.hand_over(&name, &asked.input, &asked.producer).await?;
+    let claims = asked.claims.unwrap_or_else(|| claims(&api));
+    keyring.hand_over(&name, &asked.input, &asked.producer, claims).await?;
     Ok(Json(asked))
+}
+
+fn claims(api: &Api) -> u64 {
+    api.gateway.view.borrow().tokens.owners().map_or(0, ledger::Owners::claims)
 }
 
 async fn change(api: &Api, by: TokenHash, step: AccessStep) -> Result<(), Problem> {

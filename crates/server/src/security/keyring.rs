@@ -112,7 +112,7 @@ impl Keyring {
     }
 
     /// Succeeds if `sender` may use this producer, whose ids it could use up. A producer belongs to the tokens that
-    /// are named for it, and to the first that sends as it. Nobody can guess a session.
+    /// are named for it, and to the first that sends as it, until it is handed over. Nobody can guess a session.
     pub(crate) async fn check_producer(
         &self,
         sender: &Identity,
@@ -137,20 +137,30 @@ impl Keyring {
         }
     }
 
-    /// Gives a producer to the `token` of that name, whoever had it.
+    /// Gives a producer to the `token` of that name, whoever had it. Fails if it has been handed to another since
+    /// there had been so many `claims`.
     pub(crate) async fn hand_over(
         &self,
         token: &str,
         input: &str,
         producer: &str,
+        claims: u64,
     ) -> Result<(), Problem> {
+        let heir = Owners::behind(token);
         let missing_claim = || {
             let tokens = &self.gateway.view.borrow().tokens;
-            let owners = tokens.owners();
-            let owners = owners.filter(|it| it.of(input, producer) != Some(Owners::behind(token)));
-            owners.map(|it| it.claim(input, producer, token))
+            let Some(owners) = tokens.owners() else { return Ok(None) };
+            match owners.handed_to(input, producer) {
+                Some((to, _)) if to == heir => Ok((owners.of(input, producer) != Some(heir))
+                    .then(|| owners.claim(input, producer, token))),
+                Some((to, earlier)) if earlier >= claims => Err(Problem::conflict(format!(
+                    "the producer has been handed to `{to}` since this was asked; ask again if it is \
+                     still wanted"
+                ))),
+                _ => Ok(Some(owners.hand_over(input, producer, token))),
+            }
         };
-        while let Some(claim) = missing_claim() {
+        while let Some(claim) = missing_claim()? {
             take_step(&self.gateway, AccessStep::Claim(claim)).await?;
         }
         Ok(())
@@ -163,9 +173,13 @@ impl Keyring {
         input: &str,
         producer: &str,
     ) -> Result<Option<Claim>, Problem> {
-        let is_namesake = |token: &str| token == producer || Owners::behind(token) == producer;
         let tokens = &self.gateway.view.borrow().tokens;
         let owner = tokens.owners().and_then(|it| it.of(input, producer));
+        let heir = tokens.owners().and_then(|it| it.handed_to(input, producer));
+        let is_handed_over = heir.is_some_and(|it| Some(it.0) == owner);
+        let is_namesake = |token: &str| {
+            !is_handed_over && (token == producer || Owners::behind(token) == producer)
+        };
         let owns = |token: &str| is_namesake(token) || Some(Owners::behind(token)) == owner;
         if owns(sender) {
             return Ok(None);

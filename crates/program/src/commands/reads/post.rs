@@ -7,7 +7,7 @@ mod progress;
 mod receiver;
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::{Value, json};
@@ -16,10 +16,12 @@ use tidewater::client::rings::{Alert, AlertPage};
 use tidewater::client::{Announcement, Client, Error, insist};
 
 use self::progress::{Gap, Progress, ProgressFile};
-use self::receiver::Receiver;
+use self::receiver::{Receiver, Refusal};
 
 /// A restart repeats at most so many alerts.
 const PAGE: usize = 100;
+/// A load may never end, and any sender can say that it has begun one. So a gap that lasts is posted this often.
+const GAP_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Posting")]
@@ -106,6 +108,7 @@ async fn resume(client: &Client, saved: Progress) -> Result<Progress> {
 impl Courier {
     async fn run(&mut self, count: Option<u64>) -> Result<()> {
         let mut announcements = self.client.kept_from(self.progress.epoch);
+        let mut gap_since = Instant::now();
         for _ in 0..count.unwrap_or(u64::MAX) {
             let announcement = insist(async || announcements.next().await).await?;
             if announcement.epoch > self.progress.epoch {
@@ -113,6 +116,10 @@ impl Courier {
             }
             let is_loading = announcement.loading || self.progress.was_loading;
             if self.options.skip_loading && is_loading {
+                if self.progress.gap.is_none() || gap_since.elapsed() >= GAP_EVERY {
+                    self.post_gap(&announcement).await?;
+                    gap_since = Instant::now();
+                }
                 self.progress.leave_out(false);
             } else {
                 self.deliver(&announcement).await?;
@@ -130,19 +137,37 @@ impl Courier {
                 self.progress.leave_out(true);
                 return Ok(());
             };
-            if let Some(Gap { first, expired }) = self.progress.gap.take() {
-                let gap = json!({"first": first, "last": page.epoch - 1, "expired": expired});
-                eprintln!("the alerts of some epochs are not posted: {gap}");
-                let subject = format!("gap{first}");
-                self.receiver.post(&message(announcement, &subject, json!({"gap": gap}))).await;
-            }
+            self.post_gap(announcement).await?;
             for alert in &page.rings {
+                self.begin(announcement)?;
                 self.send(announcement, alert).await?;
             }
             let Some(next) = page.next else { return Ok(()) };
-            self.progress.turn_page(announcement, next);
+            self.begin(announcement)?;
+            self.progress.next_page = Some(next);
             self.file.save(&self.progress)?;
         }
+    }
+
+    /// Notes an epoch's chain before any of it is posted, so that no restore takes that back unnoticed.
+    fn begin(&mut self, announcement: &Announcement) -> Result<()> {
+        if !self.progress.is_begun {
+            self.progress.begin(announcement);
+            self.file.save(&self.progress)?;
+        }
+        Ok(())
+    }
+
+    /// Names the epochs just before this one whose alerts were left out, if there are any.
+    async fn post_gap(&mut self, announcement: &Announcement) -> Result<()> {
+        let Some(Gap { first, expired }) = self.progress.gap else { return Ok(()) };
+        self.begin(announcement)?;
+        let gap = json!({"first": first, "last": announcement.epoch - 1, "expired": expired});
+        eprintln!("the alerts of some epochs are not posted: {gap}");
+        let subject = format!("gap{first}");
+        self.receiver.post(&message(announcement, &subject, json!({"gap": gap}))).await;
+        self.progress.gap = None;
+        Ok(())
     }
 
     /// The next page, unless the cluster no longer keeps it.
@@ -170,10 +195,11 @@ impl Courier {
             let why = match insist(async || rings.evidence(alert.ring.ring.clone()).await).await {
                 Ok(evidence) if evidence.chain == announcement.chain => {
                     message["evidence"] = json!(evidence);
-                    if self.receiver.post_unless_too_large(&message).await {
-                        return Ok(());
+                    match self.receiver.offer(&message).await {
+                        Ok(()) => return Ok(()),
+                        Err(Refusal::TooLarge) => "too-large".to_owned(),
+                        Err(Refusal::KeepsFailing) => "not-taken".to_owned(),
                     }
-                    "too-large".to_owned()
                 }
                 Ok(_) => bail!(Error::HistoryChanged { epoch: announcement.epoch }),
                 Err(Error::Rejected(it)) if ["ring-too-large", "gone"].contains(&&*it.code) => {

@@ -17,7 +17,10 @@ pub struct Progress {
     pub epoch: u64,
     /// Where its next page begins, if some have been delivered.
     pub next_page: Option<String>,
-    /// That of this epoch if there is a `next_page`, and else that of the one before, if it was heard.
+    /// Whether any message of this epoch may have been taken.
+    #[serde(default)]
+    pub is_begun: bool,
+    /// That of this epoch if it is begun or has a `next_page`, and else that of the one before, if it was heard.
     pub chain: Option<String>,
     /// Whether the epoch before closed during a load, so that this one may have the load's last rows.
     pub was_loading: bool,
@@ -40,12 +43,21 @@ pub struct ProgressFile {
 
 impl Progress {
     pub fn new(cluster: String, epoch: u64) -> Self {
-        Self { cluster, epoch, next_page: None, chain: None, was_loading: false, gap: None }
+        Self {
+            cluster,
+            epoch,
+            next_page: None,
+            is_begun: false,
+            chain: None,
+            was_loading: false,
+            gap: None,
+        }
     }
 
     /// The last announcement that was acted on.
     pub fn position(&self) -> Option<Position> {
-        let epoch = self.epoch.checked_sub(self.next_page.is_none().into())?;
+        let is_begun = self.is_begun || self.next_page.is_some();
+        let epoch = self.epoch.checked_sub((!is_begun).into())?;
         Some(Position { epoch, chain: self.chain.clone()? })
     }
 
@@ -58,14 +70,15 @@ impl Progress {
     pub fn pass_over_to(&mut self, epoch: u64) {
         self.leave_out(true);
         (self.epoch, self.next_page, self.chain, self.was_loading) = (epoch, None, None, false);
+        self.is_begun = false;
     }
 
-    pub fn turn_page(&mut self, announcement: &Announcement, next: String) {
-        (self.next_page, self.chain) = (Some(next), Some(announcement.chain.clone()));
+    pub fn begin(&mut self, announcement: &Announcement) {
+        (self.is_begun, self.chain) = (true, Some(announcement.chain.clone()));
     }
 
     pub fn finish(&mut self, Announcement { epoch, chain, loading, .. }: &Announcement) {
-        (self.epoch, self.next_page) = (epoch + 1, None);
+        (self.epoch, self.next_page, self.is_begun) = (epoch + 1, None, false);
         (self.chain, self.was_loading) = (Some(chain.clone()), *loading);
     }
 }

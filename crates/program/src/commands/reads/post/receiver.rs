@@ -13,6 +13,14 @@ use tokio::time::sleep;
 const WAITS: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(5)];
 /// A mistaken `Retry-After` must not hold the alerts up until they expire.
 const LONGEST_ASKED_WAIT: Duration = Duration::from_secs(60);
+/// A receiver that closes on a large body without reading it may never get its `413` across.
+const MOST_FAILURES: u32 = 4;
+
+/// Why a message was given up.
+pub enum Refusal {
+    TooLarge,
+    KeepsFailing,
+}
 
 pub struct Receiver {
     http: reqwest::Client,
@@ -38,23 +46,41 @@ impl Receiver {
 
     /// Returns once it has taken the message.
     pub async fn post(&self, message: &Value) {
-        self.post_until(message, |status| status.is_success()).await;
+        self.post_until(message, |_| None).await.ok();
     }
 
-    /// The same, but it returns false if the message is refused for its size.
-    pub async fn post_unless_too_large(&self, message: &Value) -> bool {
-        let is_final = |it: StatusCode| it.is_success() || it == StatusCode::PAYLOAD_TOO_LARGE;
-        self.post_until(message, is_final).await.is_success()
+    /// The same, but it gives up if a smaller message might fare better.
+    pub async fn offer(&self, message: &Value) -> Result<(), Refusal> {
+        let mut failures = 0;
+        self.post_until(message, |reply| match reply.as_ref().map(Response::status) {
+            Ok(StatusCode::PAYLOAD_TOO_LARGE) => Some(Refusal::TooLarge),
+            // These say that it takes nothing for now.
+            Ok(StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => None,
+            Err(error) if error.is_connect() => None,
+            _ => {
+                failures += 1;
+                (failures == MOST_FAILURES).then_some(Refusal::KeepsFailing)
+            }
+        })
+        .await
     }
 
-    async fn post_until(&self, message: &Value, is_final: fn(StatusCode) -> bool) -> StatusCode {
+    async fn post_until(
+        &self,
+        message: &Value,
+        mut gives_up: impl FnMut(&reqwest::Result<Response>) -> Option<Refusal>,
+    ) -> Result<(), Refusal> {
         let (key, body) = (message["key"].as_str().unwrap_or_default(), message.to_string());
         let mut wait = WAITS[0];
         loop {
             let request = self.http.post(self.url.clone()).header("Idempotency-Key", key);
             let reply = request.header(CONTENT_TYPE, "application/json").body(body.clone()).send();
-            let (why, asked) = match reply.await {
-                Ok(reply) if is_final(reply.status()) => return reply.status(),
+            let reply = reply.await;
+            if reply.as_ref().is_ok_and(|it| it.status().is_success()) {
+                return Ok(());
+            }
+            gives_up(&reply).map_or(Ok(()), Err)?;
+            let (why, asked) = match reply {
                 Ok(reply) => {
                     (format!("the receiver answered {}", reply.status()), asked_wait(&reply))
                 }

@@ -1,0 +1,13 @@
+# `status` said that a finished upgrade was undone
+
+**Fixed.**
+
+**How it showed.** An independent test of the operator's tools stopped the new nodes of a rolling upgrade for 20 s. From
+then on `status` said that the upgrade was undone, which sends an operator back to a program that cannot run the job.
+
+**Cause.** The old build failed its trial for the way back, and that was recorded like the failure of a new build.
+
+**Fix.** While the rollout's newcomer is the current build, `status` gives that failure as a step of the rollout: there
+is no way back. The ledger forgets it when the upgrade has finished. Nodes of the old release still report it as before.
+
+**Tests.** `a_way_back_that_fails_is_not_reported_as_an_upgrade_that_was_undone`.
