@@ -138,7 +138,9 @@ def test_what_a_leap_has_lapsed_is_given_up_if_input_is_refused_for_memory(
     assert sighted(site.client()) == set()
 
 
-def test_a_restore_by_time_passes_a_leap_though_no_backup_has_followed_it(sites: Sites, ahead: Path, folder: Path) -> None:
+def test_a_restore_by_time_passes_a_leap_though_no_backup_has_followed_it(
+    sites: Sites, ahead: Path, folder: Path
+) -> None:
     site = sites("--archive", folder.as_uri(), nodes=1)
     site.pass_epochs(2)
     pointer = next(folder.glob("*/latest"))
