@@ -48,7 +48,7 @@ def test_an_alert_leads_to_its_ring_its_path_and_downloads_in_which_ids_stay_tex
     expect(page.locator("#alerts li")).to_have_count(1)
     client.close(client.send([(ids[1], ids[2], 1)]))
     expect(page.locator("#alerts li").first).to_contain_text("has 3 accounts, 1 flagged; 1 joined")
-    page.locator("#alerts li > a").first.click()
+    page.locator("#alerts li").first.get_by_role("link", name=ids[2]).click()
     expect(page.locator("#path a")).to_have_text(ids[::-1])
     expect(page.locator(".link.on-path")).to_have_count(2)
     with page.expect_download() as download:

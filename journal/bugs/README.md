@@ -596,6 +596,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [text-ids-are-never-freed](text-ids-are-never-freed.md) | Text ids are never freed |
 | [the-busiest-workers-shared-a-machine](the-busiest-workers-shared-a-machine.md) | A new cluster put the top and all the middles on one machine |
 | [the-console-hid-alerts](the-console-hid-alerts.md) | The console hid alerts, and opened the wrong one |
+| [the-console-hid-flags-and-causes](the-console-hid-flags-and-causes.md) | The console hid flags, and the causes of alerts |
 | [the-programs-pages-counted-as-state](the-programs-pages-counted-as-state.md) | The program's own pages counted as the job's state |
 | [the-readmes-first-commands-failed](the-readmes-first-commands-failed.md) | The README's first commands failed |
 | [the-write-token-owned-no-producers](the-write-token-owned-no-producers.md) | `write.token` owned no producers |

@@ -18,16 +18,22 @@ let [readFrom, earlierWanted] = [null, PAGE];
 let mostRows = 1000;
 // The list stops here while the pointer is over it, so that a click finds the row that it was meant for.
 let shownUpTo = -1;
+// So it does from a click for earlier alerts until the pointer leaves their panel, or new ones would push those out.
+let isLookingBack = false;
 
 const allParts = () => runs.flatMap((run) => run.parts);
 const rowsIn = (parts) => parts.reduce((sum, part) => sum + part.rows.length, 0);
 const goesOn = (run) => run.first > 0 && !run.isOldest;
 const isWanted = (epoch) => epoch >= readFrom || earlierWanted > 0;
+// A touch leaves an element hovered until the next one.
+const isHeld = () => shownUpTo >= 0 && matchMedia("(hover: hover)").matches && (isLookingBack || byId("alerts").matches(":hover"));
+const waitingParts = () => allParts().filter((part) => part.epoch > shownUpTo);
+const hasReadEnough = () => isHeld() && rowsIn(waitingParts()) >= mostRows;
 
 // Reads back from the `latest()` epoch for as long as alerts are wanted. New epochs go first.
 async function showAlerts(latest, get) {
   readFrom ??= (latest() ?? -1) + 1;
-  while (latest() !== null) {
+  while (latest() !== null && !hasReadEnough()) {
     if (latest() > (runs[0]?.last ?? -1)) runs.unshift({ first: latest() + 1, last: latest(), parts: [] });
     const place = runs.findIndex((run) => goesOn(run) && isWanted(run.first - 1));
     if (place < 0) return;
@@ -55,6 +61,7 @@ async function readBack(place, get) {
 }
 
 function dropOldest() {
+  if (isHeld()) return;
   let rows = 0;
   const last = allParts().find((part) => (rows += part.rows.length) >= mostRows);
   if (!last || last.epoch === runs.at(-1).first) return;
@@ -67,12 +74,13 @@ function dropOldest() {
 // An epoch's alerts of flagged rings and then its others, or null if they are no longer kept.
 async function partsOf(epoch, get) {
   const read = (query) => get(`/v1/alerts/${epoch}?max_size=${alertMaxSize}&limit=${PAGE}${query}`);
+  const explain = (page) => withNewFlags(page, get);
   try {
     const all = await read("");
     const parts = await Promise.all([true, false].map(async (flagged) => {
       const readOn = (after) => read(`&flagged=${flagged}${after ? `&after=${after}` : ""}`);
       const first = all.next ? await readOn() : { ...all, rings: all.rings.filter((it) => it.flagged > 0 === flagged) };
-      return makePart(first, `${flagged ? "with" : "without"} a flagged account`, readOn);
+      return makePart(await explain(first), `${flagged ? "with" : "without"} a flagged account`, (after) => readOn(after).then(explain));
     }));
     return parts.filter((part) => part.rows.length);
   } catch (error) {
@@ -103,17 +111,22 @@ function makePart(first, which, readOn) {
 }
 
 function showEarlierAlerts() {
-  earlierWanted = PAGE;
+  [earlierWanted, isLookingBack] = [PAGE, true];
   // They may end with a whole epoch, which has two parts.
   mostRows = Math.max(mostRows, rowsIn(allParts()) + 3 * PAGE);
+}
+
+function releaseAlerts() {
+  isLookingBack = false;
+  drawAlerts();
 }
 
 function drawAlerts() {
   if (!runs.length) return;
   const list = byId("alerts");
-  if (!list.matches(":hover")) shownUpTo = runs[0].last;
-  const waiting = allParts().filter((part) => part.epoch > shownUpTo).reduce((sum, part) => sum + part.total, 0);
-  byId("alerts-waiting").textContent = waiting ? `${counted(waiting, "new alert")} will appear when the pointer leaves this list.` : "";
+  if (!isHeld()) shownUpTo = runs[0].last;
+  const waiting = waitingParts().reduce((sum, part) => sum + part.total, 0);
+  byId("alerts-waiting").textContent = waiting ? `${hasReadEnough() ? "At least " : ""}${counted(waiting, "new alert")} will appear when the pointer leaves this list.` : "";
 
   const rows = runs.flatMap((run, place) => {
     const parts = run.parts.filter((part) => part.epoch <= shownUpTo);
@@ -135,23 +148,31 @@ function drawAlerts() {
 
 function describeAlert(alert, { epoch, closed_at, loading }) {
   // A ring that had no flag before has all its members in `joined`, however long they have been in it.
-  const { was, left, cleared = [] } = alert, joined = was.length ? alert.joined : [];
+  const { was, left, cleared = [], newFlags = [] } = alert, joined = was.length ? alert.joined : [];
   const count = (ids, what) => ids.length && `${grouped(ids.length)}${alert.truncated && ids.length === 1000 ? " or more" : ""} ${what}`;
   const isOnlyFlags = was.length === 1 && ![joined, left, cleared].some((ids) => ids.length);
+  // A part that has no flag has not been left by the fraudster. It has left the fraudster's ring.
+  const hasLeft = !alert.flagged && !cleared.length && left.length > 0;
   const reasons = [
     was.length > 1 && count(was, "flagged rings merged"),
     count(joined, "joined"),
-    count(left, "left"),
+    hasLeft ? "it has left a flagged ring" : count(left, "left"),
     count(cleared, "cleared"),
     !was.length && "it had no flag before",
-    isOnlyFlags && "a member is newly flagged",
+    newFlags.length > 1 ? count(newFlags, "newly flagged") : (isOnlyFlags || newFlags.length) && "a member is newly flagged",
   ];
   const when = html("small", {}, `epoch ${epoch}${closed_at ? `, ${showTime(closed_at)}` : ""}${loading ? ", during a load" : ""} `);
   const name = ([label, ids]) =>
     html("div", { class: "note ids" }, `${label}: `, ...accountLinks(ids.slice(0, NAMED_IN_ALERT), epoch), ids.length > NAMED_IN_ALERT ? "and others" : "");
-  const lists = { Flagged: alert.flagged_members, Cleared: cleared, Merged: was.length > 1 ? was : [], Joined: joined, Left: left };
-  // The path from an account that has just joined is what explains the alert.
-  const link = accountLink(alert.joined.at(-1) ?? alert.ring, epoch, spell(alert.ring));
+  const lists = {
+    "Newly flagged": newFlags,
+    Flagged: alert.flagged_members.filter((id) => !newFlags.includes(id)),
+    Cleared: cleared,
+    Merged: was.length > 1 ? was : [],
+    Joined: joined,
+    [hasLeft ? "Was with" : "Left"]: left,
+  };
+  const link = accountLink(alert.ring, epoch);
   const what = [` has ${describeSize(alert)}`, ...reasons.filter(Boolean)].join("; ");
   return html("li", {}, when, link, what, ...Object.entries(lists).filter(([, ids]) => ids.length).map(name));
 }

@@ -77,11 +77,17 @@ async function showRing() {
   const getIfWanted = (...question) => (request === requests.ring ? get(...question) : Promise.reject(new Error()));
   [byId("account").value, isEdited, hasFailed] = [account, false, false];
   if (!account) return show();
+  const focused = byId("epochs")?.contains(document.activeElement) && document.activeElement;
+  // On a narrow screen the panel is below the lists.
+  if (byId("search").getBoundingClientRect().top > innerHeight) byId("search").scrollIntoView();
   show(html("p", { class: "note" }, "Looking up ", showId(account), "…"));
   try {
     const ring = await findRing(account, epoch, get);
     if (request === requests.ring) history.replaceState(null, "", addressOf(account, ring.epoch));
     show(...(await describeRing(account, ring, getIfWanted)));
+    // Stepping through epochs must not lose the keyboard's place.
+    const isSame = (it) => it.tagName === focused.tagName && it.textContent === focused.textContent;
+    if (focused && document.activeElement === document.body) [...(byId("epochs")?.children ?? [])].find(isSame)?.focus();
   } catch (error) {
     hasFailed ||= request === requests.ring;
     show(note(error), inAddress("epoch") ? accountLink(account, null, "Show the latest epoch") : "");
@@ -93,6 +99,7 @@ onhashchange = showRing;
 onclick = ({ target }) => void (target.closest("a")?.href === location.href && showRing());
 
 byId("alerts").onpointerleave = drawAlerts;
+byId("alerts").parentElement.onpointerleave = releaseAlerts;
 byId("earlier-alerts").onclick = showEarlierAlerts;
 
 byId("max-size").value = alertMaxSize;

@@ -27,7 +27,7 @@ async function ask(method, path, body) {
     for (let part; reader && !(part = await inTime(reader.read())).done; ) text += part.value;
     return { ok: response.ok, status: response.status, text };
   } catch {
-    throw new Error(text ? "the reply broke off; try again" : "it does not answer; try the console of another node");
+    throw new Error(text ? "the reply broke off; try again" : "the node does not answer; try the console of another");
   }
 }
 

@@ -32,14 +32,15 @@ async function describeRing(account, ring, get) {
     const page = after ? await linksOf(sought, after, LISTED, read) : own;
     return { ...page, ids: page.links.map((link) => link.to) };
   };
-  const neighbours = own.links.length ? await listAccounts("neighbours", "Its links, whether they connect or not: ", "More links", linked) : "";
+  const neighbours = own.links.length ? await listAccounts("neighbours", "Its links, whether they connect or not: ", "More links", linked, read) : "";
   const evidence = () => read(about("rings", sought, "/evidence"));
   const actions = (...downloads) => [html("p", { class: "actions" }, ...downloads), chooseEpoch(account, ring)];
   if (size === 1) {
-    const reason = { ignored: "it is ignored", over_limit: "it is over its limit" }[ring.muted];
+    const reason = ring.muted && `it is ${MUTED[ring.muted]}`;
     const others = own.links.length && "each account that it is linked to is ignored or over its limit";
     const why = reason || others ? ` that connect: ${reason || others}` : "";
-    const mark = flagged ? " It is flagged." : why ? "" : " Nor is it flagged or ignored, so check its spelling.";
+    const past = flagged || why ? "" : await describePast(sought, epoch, get);
+    const mark = flagged ? " It is flagged." : why ? "" : past || " Nor is it flagged or ignored, so check its spelling.";
     const alone = await read("/v1/links?", { accounts: [sought] });
     const sentence = html("p", {}, ...start, ` has no links${why}.${mark}${describeLoad(alone)}`);
     return [sentence, neighbours, ...actions(...(flagged ? offerDownloads(ring, evidence) : []))];
@@ -48,7 +49,7 @@ async function describeRing(account, ring, get) {
   const toFlagged = `/v1/paths?from=${encodeURIComponent(sought)}&to_flagged=true&`;
   const nearest = flagged ? await read(toFlagged).catch((error) => error) : {};
   const path = nearest.path ?? [];
-  const graph = await (size <= MOST_DRAWN ? evidence() : explore(sought, ring.ring, path, read));
+  const graph = await (size <= MOST_DRAWN ? evidence() : explore([sought, ...(await findCauses(ring, get))], ring.ring, path, read));
   const news = await findNews(graph, epoch, get);
   const some = graph.members.length < size
     ? ` Here are ${graph.members.length} near it, with every link among them. Click one, or one of its links below, to go on from there.`
@@ -64,6 +65,13 @@ async function describeRing(account, ring, get) {
   ];
 }
 
+// What an account that is now alone was in the epoch before, if it was anything.
+async function describePast(account, epoch, get) {
+  const before = epoch && (await get(`${about("accounts", account)}epoch=${epoch - 1}`).catch(() => null));
+  if (before?.size > 1) return ` In the epoch before, it was in ring ${spell(before.ring)}, of ${describeSize(before)}.`;
+  return before?.flagged ? " Its flag was cleared in this epoch." : "";
+}
+
 // When the epoch closed, and the ways to other epochs.
 function chooseEpoch(account, { epoch, closed_at }) {
   const box = html("input", { type: "number", min: 0, value: epoch, "aria-label": "Epoch", required: "" });
@@ -74,6 +82,11 @@ function chooseEpoch(account, { epoch, closed_at }) {
     "Epoch", box, html("button", {}, "Go"), html("span", { class: "note" }, closed_at ? `closed at ${showTime(closed_at)}` : ""),
     ...links.filter(([to]) => to !== -1).map(([to, words]) => accountLink(account, to, words)),
   );
+  form.onclick = (event) => {
+    if (event.target.hash !== addressOf(account, epoch + 1) || epoch < seen?.epoch) return;
+    event.preventDefault();
+    form.querySelector(".note").textContent = `Epoch ${epoch} is the latest.`;
+  };
   form.onsubmit = (event) => {
     event.preventDefault();
     location.hash = addressOf(account, box.valueAsNumber);
@@ -112,14 +125,14 @@ function listMembers(account, graph, { epoch, size }, read) {
     const found = await read(`${about("rings", account, "/members")}limit=${LISTED}&${after === "first" ? "" : `after=${after}&`}`);
     return { ...found, ids: found.members };
   };
-  return listAccounts("members", "Its ring's members: ", "List more", page);
+  return listAccounts("members", "Its ring's members: ", "List more", page, read);
 }
 
 const linksOf = (id, after, limit, read) => read(`${about("accounts", id, "/links")}limit=${limit}&${after ? `after=${after}&` : ""}`);
 
-// The start of `path`, and the accounts nearest to it and to `start` in their ring, in the form of evidence.
-async function explore(start, ring, path, read) {
-  const members = new Set([start, ...path.slice(0, MOST_DRAWN)]);
+// The start of `path`, and the accounts nearest to it and to the `starts` in their ring, in the form of evidence.
+async function explore(starts, ring, path, read) {
+  const members = new Set([...new Set([...starts, ...path])].slice(0, MOST_DRAWN));
   const waiting = [...members].map((id) => ({ id }));
   for (let turn = 0; turn < MOST_TURNS && waiting.length && members.size < MOST_DRAWN; turn++) {
     const asked = waiting.splice(0, 6);
@@ -138,20 +151,25 @@ async function explore(start, ring, path, read) {
   return { members: [...members], links, flagged_members: flagged_accounts, loading };
 }
 
-// Accounts in pages, with a button for the next. `page` gives the `ids` after a `next`, or with none the first.
-async function listAccounts(id, caption, label, page) {
+// Accounts in pages, with a button for the next. `page` gives the `ids` after a `next`, or with none the first,
+// and perhaps the `links` to them.
+async function listAccounts(id, caption, label, page, read) {
   const [list, more, trouble] = [html("span", {}), html("button", { type: "button" }, label), html("span", { class: "note" })];
-  const add = ({ epoch, ids, next }) => {
-    list.append(...accountLinks(ids, epoch));
+  const warning = html("strong", { class: "trouble" });
+  const add = async ({ epoch, ids, next, links }) => {
+    const standings = await standingsOf(ids, read);
+    list.append(...standings.flatMap((it, place) => [markedLink(it, epoch, links?.[place]), " "]));
+    const hidden = standings.filter((it) => it.isFlagged && it.muted);
+    warning.append(...hidden.map((it) => `It is linked to ${spell(it.id)}, which is flagged, but is ${it.muted} and so in no ring. `));
     [more.hidden, trouble.textContent] = [!next, ""];
     more.onclick = async () => {
       more.disabled = true;
-      await page(next).then(add, (error) => (trouble.textContent = error.message));
+      await page(next).then(add).catch((error) => (trouble.textContent = error.message));
       more.disabled = false;
     };
   };
-  add(await page());
-  return html("p", { id, class: "ids" }, caption, list, more, trouble);
+  await add(await page());
+  return html("p", { id, class: "ids" }, warning, caption, list, more, trouble);
 }
 
 function describePath(path, epoch) {

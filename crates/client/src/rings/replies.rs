@@ -123,6 +123,9 @@ pub struct Evidence<I = Id> {
     /// The ring.
     #[serde(flatten)]
     pub ring: Ring<I>,
+    /// Why the account is alone, and its links are not listed, if it is ignored or over its limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub muted: Option<Muted>,
     /// Its accounts.
     pub members: Vec<I>,
     /// Those of them that are flagged.

@@ -16,6 +16,7 @@ use super::replies::{Described, Heading, Link, Ring};
 use super::requests::{InQuery, When};
 use super::stride::Stride;
 use crate::reads;
+use crate::standing::Muted;
 
 const MOST_MEMBERS: u64 = 100_000;
 /// How many members' links are asked for together.
@@ -38,6 +39,10 @@ struct Evidence {
     loading: bool,
     #[serde(flatten)]
     ring: Ring,
+    /// Why the account is alone, and its links are not listed, if it is ignored or over its limit.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    muted: Option<Muted>,
     /// In ascending order.
     members: Vec<Id>,
     /// Those of them that are flagged.
@@ -90,7 +95,7 @@ pub async fn evidence(
     naming.check("id", &id)?;
     let _turn = workers.long_read().await?;
     let job = when.snapshot(&workers).await?;
-    let (ring, described) = Described::of_account(&job, &naming, &id).await?;
+    let (ring, described, muted) = Described::of_account(&job, &naming, &id).await?;
     if ring.size > MOST_MEMBERS {
         return Err(Problem::ring_too_large(format!(
             "the ring of {id} has {} members, and evidence is given for up to {MOST_MEMBERS}; read its \
@@ -107,6 +112,7 @@ pub async fn evidence(
         loading: heading.moment.loading,
         heading,
         ring: described,
+        muted,
         members: Vec::new(),
         flagged_members: Vec::new(),
         links: Vec::new(),

@@ -102,11 +102,11 @@ impl Described {
         job: &Snapshot,
         naming: &Naming,
         id: &str,
-    ) -> Result<(rings::Ring, Ring), Problem> {
+    ) -> Result<(rings::Ring, Ring, Option<Muted>), Problem> {
         let code = naming.code(job, "id", id).await?;
         let ring = rings::ring_of(job, code).await?;
         let described = Self::new(job, naming, &[ring], [(code, id)]).await?;
-        Ok((ring, described.get(0)))
+        Ok((ring, described.get(0), described.muted(0)))
     }
 
     pub fn get(&self, place: usize) -> Ring {

@@ -133,7 +133,7 @@ pub async fn members(
     let page = Page::new(&workers, when, paging).await?;
     let (job, after) =
         (&page.snapshot, page.after.map(|[id]| id).max(wanted.start().checked_sub(1)));
-    let (ring, described) = Described::of_account(job, &naming, &id).await?;
+    let (ring, described, _) = Described::of_account(job, &naming, &id).await?;
     let mut found = graph::members(job, ring, after, page.limit + 1).await?;
     found.retain(|code| wanted.contains(code));
     let next = page.cut(&mut found, |&id| [id]);

@@ -38,6 +38,8 @@ const PAGE: &str = concat!(
     include_str!("../../console/requests.js"),
     include_str!("../../console/sign_in.js"),
     include_str!("../../console/ids.js"),
+    include_str!("../../console/marks.js"),
+    include_str!("../../console/causes.js"),
     include_str!("../../console/downloads.js"),
     include_str!("../../console/ring.js"),
     include_str!("../../console/graph.js"),
