@@ -107,8 +107,9 @@ def test_a_backup_with_any_file_damaged_or_missing_is_refused_by_that_files_name
     old, url = sites(), folder.as_uri()
     last = old.pass_epochs(3)[-1]
     old.back_up(url)
-    # A cluster that is told its settings needs no record of the old ones.
-    new, files = sites(empty=True), [file for file in folder.rglob("*") if file.is_file() and file.name != "settings"]
+    # A cluster that is told its settings needs no record of the old ones, and the folder's name gives the id.
+    new = sites(empty=True)
+    files = [file for file in folder.rglob("*") if file.is_file() and file.name not in ("settings", "cluster")]
     assert len(files) == 5
     for file, other in zip(files, files[1:] + files[:1], strict=True):
         sound = file.read_bytes()

@@ -1,7 +1,7 @@
 //! The keeper's check that a restore would find all that the ledger counts as archived.
 //!
-//! It runs the restore's own search, and then keeps that going as segments are added. If the store has lost
-//! something, or the history leads to no epoch, it ends the archive. That counts a gap, and brings a backup.
+//! It runs the restore's own search, and then keeps that going as segments are added. If the store has lost or
+//! damaged something, or the history leads to no epoch, it ends the archive. That counts a gap, and brings a backup.
 //! A store that does not answer proves nothing.
 
 use std::sync::Arc;
@@ -22,6 +22,9 @@ use crate::timings::AUDIT_ARCHIVE_EVERY;
 
 /// How many of the files that a restore needs are looked for again in one round, besides the newest.
 const LOOKS_A_ROUND: usize = 8;
+
+/// Those files are also read, one a round at most, and at no more than this pace.
+const READ_BYTES_A_SECOND: f64 = (256 << 10) as f64;
 
 /// So many nodes check the archive for so long after any has had trouble, since that may be the keeper.
 /// They may all lack the store, so as many of the others do too, in turns of that length.
@@ -65,6 +68,8 @@ struct Audit {
     found: Found,
     /// The place, among the files that a restore needs, of the next to be looked for again.
     turn: usize,
+    /// The same for the next to be read, and when that may be.
+    reading: (usize, Instant),
 }
 
 /// Checks the archive while this node is the keeper or stands in for it, for as long as it runs.
@@ -99,7 +104,11 @@ async fn check(copier: &Copier, claim: &Claim, earlier: Option<Audit>) -> Result
     let latest = latest.ok_or_else(|| store.vanished(LATEST))?;
     let mut audit = match earlier.filter(|it| it.latest == latest) {
         Some(audit) => audit,
-        None => Audit { latest, found: search(copier, &store).await?, turn: 0 },
+        None => {
+            let found = search(copier, &store).await?;
+            // The backup has just read or written its blobs, so they come last.
+            Audit { latest, reading: (found.files.len(), Instant::now()), found, turn: 0 }
+        }
     };
     let found = &mut audit.found;
     copier.give_way().await;
@@ -111,7 +120,17 @@ async fn check(copier: &Copier, claim: &Claim, earlier: Option<Audit>) -> Result
         Vec::from_iter(found.files.iter().skip(audit.turn).take(LOOKS_A_ROUND).cloned());
     audit.turn = if names.len() < LOOKS_A_ROUND { 0 } else { audit.turn + LOOKS_A_ROUND };
     names.extend(found.files.last().cloned());
-    store.any_absent(names).await?.map_or(Ok(audit), |name| Err(store.vanished(&name)))
+    if let Some(name) = store.any_absent(names).await? {
+        return Err(store.vanished(&name));
+    }
+    if Instant::now() >= audit.reading.1 {
+        let place = audit.reading.0 % found.files.len();
+        audit.reading.0 = place + 1;
+        let bytes = store.get(&found.files[place]).await?.len();
+        audit.reading.1 =
+            Instant::now() + Duration::from_secs_f64(bytes as f64 / READ_BYTES_A_SECOND);
+    }
+    Ok(audit)
 }
 
 async fn search(copier: &Copier, store: &Store) -> Result<Found> {

@@ -1,7 +1,7 @@
 //! Making a backup. One node begins it and writes its manifest, and every node copies some of its blobs. The
 //! first of each build is kept by all, so another node can write that manifest.
 //!
-//! The invariant is that a manifest is written only after all its blobs have been seen in the store.
+//! The invariant is that a manifest is written only after all its blobs have been written, or read back whole.
 //! Shares pass from node to node, so only the one that is to write the manifest must reach the store.
 
 use std::collections::BTreeSet;
@@ -23,7 +23,7 @@ use tracing::{info, warn};
 use super::copier::{Copier, node_in_turn};
 use super::coverage::{awaits_store, is_anyones, needs_kept_backup};
 use super::fork::ensure_one_history;
-use super::layout::{self, BLOBS, BackupName, LATEST, Manifest, SETTINGS, blob_name};
+use super::layout::{self, BLOBS, BackupName, CLUSTER, LATEST, Manifest, SETTINGS, blob_name};
 use super::store::Unsound;
 use crate::timings::{
     LOOK_FOR_COPIES_EVERY, PASS_ON_COPYING_EVERY, RENEW_BACKUP_EVERY, RETRY_ARCHIVE_AFTER,
@@ -152,6 +152,7 @@ impl OwnBackup {
             return Err(store.vanished(file));
         }
         layout::write(&store, SETTINGS, &self.copier.settings.to_text()).await?;
+        layout::write(&store, CLUSTER, &store.folder_name()).await?;
         let manifest = Manifest { job: self.job.clone(), state: self.snapshot.clone() };
         layout::write(&store, &self.name.to_string(), &manifest).await?;
         // One that began later may have finished first.
@@ -269,10 +270,10 @@ async fn copy(copier: &Copier, share: &Share) -> Result<Option<u64>> {
     let store = &copier.store(&share.url).await?;
     let copy_blob = |(blob, len)| async move {
         let name = blob_name(blob);
-        if store.len_of(&name).await? == Some(len) {
+        copier.give_way().await;
+        if store.has_whole(&name).await? {
             return Ok(Some(0));
         }
-        copier.give_way().await;
         let Some(payload) = copier.read_blob(blob).await else { return Ok(None) };
         store.put(&name, payload).await.map(|()| Some(len))
     };

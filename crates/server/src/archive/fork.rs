@@ -20,7 +20,7 @@ pub(super) async fn ensure_one_history(copier: &Copier, store: &Store) -> Result
     let last_backup = BackupName::all_in(store).await?.pop();
     let (next, mut last_file) = (copier.read(|it| SegmentName::next_of(it.state())).await, None);
     if let Some(next) = next {
-        let files: Vec<String> = store.list(&next.folder(), &next.stem()).try_collect().await?;
+        let files: Vec<String> = next.files_from(store).try_collect().await?;
         last_file = files.into_iter().max();
     }
     let is_ahead = move |ledger: &Ledger| {

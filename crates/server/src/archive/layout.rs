@@ -7,6 +7,7 @@
 //! CLUSTER/history/SINCE/FIRST.log       a segment's entries, written after all its input
 //! CLUSTER/history/SINCE/FIRST.N.input   the blobs of one share of that segment
 //! CLUSTER/settings                      what a restored cluster inherits; it may be absent
+//! CLUSTER/cluster                       its id, in case the folder is copied under another name; it may be absent
 //! CLUSTER/forked                        empty, and there once the cluster has been put back in time
 //! CLUSTER/seen-by-NODE/                 an empty folder that each node makes, unless the store is a bucket
 //! ```
@@ -14,11 +15,12 @@
 //! Only `latest` and `settings` are ever written again with other contents.
 
 use std::fmt;
+use std::future::ready;
 
 use anyhow::{Context, Result};
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
-use futures_util::TryStreamExt;
+use futures_util::{Stream, TryStreamExt};
 use tidewater_ledger::{BlobId, LoggedEntry, State, Timestamp};
 
 use super::store::Store;
@@ -26,6 +28,7 @@ use super::store::Store;
 pub(super) const BACKUPS: &str = "backups";
 pub(super) const LATEST: &str = "latest";
 pub(super) const SETTINGS: &str = "settings";
+pub(super) const CLUSTER: &str = "cluster";
 pub(super) const FORKED: &str = "forked";
 pub(super) const SEEN_BY: &str = "seen-by-";
 pub(super) const BLOBS: &str = "blobs";
@@ -86,6 +89,11 @@ pub(super) struct Manifest {
     pub(super) state: Bytes,
 }
 
+/// Whether a folder's `name` can be a cluster's id.
+pub(super) fn is_cluster_id(name: &str) -> bool {
+    name.len() == 32 && name.bytes().all(|it| it.is_ascii_hexdigit())
+}
+
 pub(super) fn blob_name(blob: BlobId) -> String {
     format!("{BLOBS}/{blob}")
 }
@@ -114,6 +122,23 @@ impl SegmentName {
 
     pub(super) fn log(self) -> String {
         format!("{}.log", self.stem())
+    }
+
+    /// The files of this segment and of later ones, and none that another program has left beside them.
+    pub(super) fn files_from(self, store: &Store) -> impl Stream<Item = Result<String>> {
+        let is_ours = move |name: &String| {
+            let parts =
+                name.strip_prefix(&format!("{}/", self.folder())).unwrap_or_default().split('.');
+            let (first, share) = match Vec::from_iter(parts)[..] {
+                [first, "log"] => (first, None),
+                [first, share, "input"] => (first, Some(share)),
+                _ => return false,
+            };
+            first.len() == 20
+                && first.parse::<u64>().is_ok()
+                && share.is_none_or(|it| it.parse::<u32>().is_ok())
+        };
+        store.list(&self.folder(), &self.stem()).try_filter(move |name| ready(is_ours(name)))
     }
 
     pub(super) fn input(self, share: u32) -> String {

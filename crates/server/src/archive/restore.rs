@@ -16,7 +16,7 @@ use tidewater_ledger::{self as ledger, BlobId, CloseAt, Restore, Timestamp};
 use tokio::sync::watch;
 use utoipa::ToSchema;
 
-use super::layout::{self, SETTINGS, SegmentInput, blob_name};
+use super::layout::{self, CLUSTER, SETTINGS, SegmentInput, blob_name};
 use super::search::{Found, find};
 use super::sharing::Sharing;
 use super::store::Store;
@@ -195,8 +195,12 @@ impl Restorer {
             Inherited::of_old_cluster(recorded.as_deref(), store.url_of(SETTINGS), replay.state())?;
         let mut restore =
             Restore::begin(replay, self.settings.clone(), request.folders.concat().as_bytes())?;
-        // A cluster's folder has its id for a name.
-        restore.descend_from(store.url().to_string().rsplit('/').next().unwrap_or_default());
+        // A cluster's folder has its id for a name, unless it is a copy.
+        let mut old = store.folder_name();
+        if !layout::is_cluster_id(&old) {
+            old = layout::read_if_present(&store, CLUSTER).await?.unwrap_or(old);
+        }
+        restore.descend_from(&old);
         if has_others_state {
             restore.answer_only_after_checkpoint();
         }

@@ -3,6 +3,9 @@
 //! A file that should be there and is not is an error, and never a reason to settle for an older epoch.
 //! Where a store holds two histories, the operator must name one.
 
+use std::future::ready;
+use std::pin::pin;
+
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::TryStreamExt;
 use tidewater_ledger::{BlobId, Build, Replay, ReplayError, State, Timestamp};
@@ -174,7 +177,8 @@ impl Found {
 }
 
 async fn is_end_of_history(store: &Store, absent: SegmentName) -> Result<bool> {
-    Ok(store.list(&absent.folder(), &absent.log()).try_next().await?.is_none())
+    let later = absent.files_from(store).try_filter(|name| ready(*name > absent.log()));
+    Ok(pin!(later).try_next().await?.is_none())
 }
 
 /// The cluster's folder and the manifest, if that is what `url` names.
@@ -186,7 +190,7 @@ fn named_manifest(url: &str) -> Option<(&str, BackupName)> {
 /// One cluster's folder, and its backups whose epochs had closed by `at`, oldest first.
 async fn usable_backups(url: &str, at: Option<Timestamp>) -> Result<(Store, Vec<BackupName>)> {
     let folders = Store::open(url)?.folders().await?;
-    let is_id = |name: &&String| name.len() == 32 && name.bytes().all(|it| it.is_ascii_hexdigit());
+    let is_id = |name: &&String| layout::is_cluster_id(name);
     let mut urls = Vec::from_iter(folders.iter().filter(is_id).map(|id| format!("{url}/{id}")));
     if urls.is_empty() {
         urls.push(url.to_owned());

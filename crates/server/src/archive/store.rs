@@ -102,6 +102,19 @@ impl Store {
         Ok(Some(file))
     }
 
+    /// Whether a file exists, and reads as it was written.
+    pub(super) async fn has_whole(&self, name: &str) -> Result<bool> {
+        match self.get_if_present(name).await {
+            Err(error) if error.is::<Unsound>() => Ok(false),
+            read => read.map(|it| it.is_some()),
+        }
+    }
+
+    /// The last part of its URL.
+    pub(super) fn folder_name(&self) -> String {
+        self.url.to_string().rsplit('/').next().unwrap_or_default().to_owned()
+    }
+
     /// The length of a file's contents, if it exists.
     pub(super) async fn len_of(&self, name: &str) -> Result<Option<u64>> {
         match self.in_time(self.files.head(&name.into())).await? {
