@@ -2,15 +2,23 @@
 //!
 //! A row is *dormant* while its `until` lies in the time that the leap has [skipped](Scope::skipped_time).
 //! It links nothing, and no read shows it. Without a leap there are none.
+//!
+//! An epoch may have to forget all of them, and memory may be full by then. So they leave a part at a time.
 
 use std::hash::Hash;
+use std::ops::Range;
 
-use tidewater::{Epoch, Packing, Placement, Record, Router, Scope, State, Timestamp, WorkerId};
+use tidewater::{
+    Epoch, Packing, Placement, Record, Router, Scope, SegmentSet, State, Timestamp, WorkerId,
+};
 
 use crate::pair::Pair;
 
 /// The skipped times. They begin after the first, and include the second.
 type Skipped = Option<(i64, i64)>;
+
+/// So many changes are told at a time.
+const AT_A_TIME: usize = 1024;
 
 /// One worker's dormant rows of one kind.
 pub struct Dormant<K, V> {
@@ -20,16 +28,10 @@ pub struct Dormant<K, V> {
     skipped_by: Box<dyn Fn(Epoch) -> Skipped + Send>,
     /// As of the last epoch that was started. It is not stored.
     skipped: Option<Skipped>,
+    /// The parts of the table that may have rows which are dormant no longer.
+    unswept: Range<usize>,
     /// Each pair that has gained a dormant row or lost one. Only text ids need them.
     changes: Option<Vec<(Pair, bool)>>,
-}
-
-/// What has changed with the start of an epoch.
-pub struct Start<K> {
-    /// Whether rows that were in force may have to be kept. Later ones last beyond the leap.
-    pub may_have_leapt: bool,
-    /// The rows that are dormant no longer. Each must be [set](Dormant::set) again.
-    pub leaving: Vec<K>,
 }
 
 impl<K: Record + Hash + Eq, V: Record + Copy> Dormant<K, V> {
@@ -44,22 +46,33 @@ impl<K: Record + Hash + Eq, V: Record + Copy> Dormant<K, V> {
             link_of,
             skipped_by: Box::new(scope.skipped_time()),
             skipped: None,
+            unswept: 0..0,
             changes: has_text_ids.then(Vec::new),
         }
     }
 
-    /// Call it once `epoch` has closed.
-    pub fn start(&mut self, epoch: Epoch) -> Start<K> {
+    /// Call it once `epoch` has closed. Returns whether rows that were in force may have to be kept. Later ones
+    /// last beyond the leap.
+    pub fn start(&mut self, epoch: Epoch) -> bool {
         let skipped = (self.skipped_by)(epoch);
         let before = self.skipped.replace(skipped);
+        let may_leave = before != Some(skipped) && !self.is_empty();
+        self.unswept = 0..if may_leave { SegmentSet::COUNT } else { 0 };
         let end = |it: Skipped| it.map(|it| it.1);
-        let may_have_leapt = skipped.is_some() && before.and_then(end) != end(skipped);
-        let mut leaving = Vec::new();
-        if before != Some(skipped) {
-            let rows = self.rows.lock();
-            leaving.extend(rows.iter().filter(|it| !self.takes(it.0, it.1)).map(|it| it.0.clone()));
-        }
-        Start { may_have_leapt, leaving }
+        skipped.is_some() && before.and_then(end) != end(skipped)
+    }
+
+    /// Shows each link that is in force again in an epoch that closed `now`, before its row has left.
+    pub fn returning(&self, now: Timestamp, each: impl FnMut((Pair, Timestamp))) {
+        let rows = self.rows.lock();
+        let all = self.unswept.clone().flat_map(|part| rows.part(part));
+        all.filter_map(|it| (self.link_of)(it.0, it.1)).filter(|it| it.1 > now).for_each(each);
+    }
+
+    /// Some more of the rows that are dormant no longer, until there are none. Each must be [set](Self::set) again.
+    pub fn next_leaving(&mut self) -> Option<Vec<K>> {
+        let (part, rows) = (self.unswept.next()?, self.rows.lock());
+        Some(rows.part(part).filter(|it| !self.takes(it.0, it.1)).map(|it| it.0.clone()).collect())
     }
 
     pub fn is_empty(&self) -> bool {
@@ -94,9 +107,14 @@ impl<K: Record + Hash + Eq, V: Record + Copy> Dormant<K, V> {
         }
     }
 
-    /// For each account's owner: whether one more dormant row names it, or one fewer.
-    pub fn take_changes(&mut self) -> impl Iterator<Item = (u64, bool)> + use<K, V> {
-        let changes = self.changes.as_mut().map(std::mem::take).unwrap_or_default();
-        changes.into_iter().flat_map(|((from, to), is_more)| [(from, is_more), (to, is_more)])
+    /// Some more of the news for accounts' owners, until there is none: whether one more dormant row names an
+    /// account, or one fewer.
+    pub fn next_changes(&mut self) -> Option<impl Iterator<Item = (u64, bool)> + use<K, V>> {
+        let changes = self.changes.as_mut()?;
+        let some = changes.split_off(changes.len().checked_sub(1)?.saturating_sub(AT_A_TIME));
+        if changes.is_empty() {
+            *changes = Vec::new();
+        }
+        Some(some.into_iter().flat_map(|((from, to), is_more)| [(from, is_more), (to, is_more)]))
     }
 }

@@ -61,8 +61,9 @@ pub fn gather<A: Record>(
             rows.send(&capability, others.collect());
         }
         for (capability, batch) in limits.by_ref() {
-            let copies = |to| batch.iter().map(move |it| Row::Limit(to, it.clone().into()));
-            rows.send(&capability, (0..workers).map(WorkerId).flat_map(copies).collect());
+            let (count, winners) = (batch.len() as u32, HubLimit::winners(batch));
+            let copy = |to| Row::Limits(WorkerId(to), count, winners[..].into());
+            rows.send(&capability, (0..workers).map(copy).collect());
         }
     });
     (with_accounts, without)

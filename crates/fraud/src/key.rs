@@ -9,6 +9,11 @@ use crate::pair::Pair;
 /// In place of a pair and of a time. Each is greater than any real one, and so wins a tie.
 const NO_PAIR: Pair = (u64::MAX, u64::MAX);
 const NEVER: Timestamp = Timestamp(i64::MAX);
+/// In place of a pair that has lapsed. It is less than any real one, so the same row links again if it comes after
+/// the time has been set back.
+const LAPSED: Pair = (0, 0);
+/// Earlier formats store a lapse as a deletion.
+pub const LAPSES_MARKED_SINCE_FORMAT: u32 = 20;
 
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct Key {
@@ -33,6 +38,14 @@ pub struct Entry {
 pub struct Bounds {
     pub floor: u128,
     pub horizon: u128,
+}
+
+/// How an epoch closed.
+#[derive(Clone, Copy)]
+pub struct Close {
+    pub now: Timestamp,
+    /// Whether that was in a format which [marks lapses](LAPSES_MARKED_SINCE_FORMAT).
+    pub marks_lapses: bool,
 }
 
 /// What a row asks of one worker.
@@ -67,7 +80,7 @@ impl Entry {
     }
 
     pub fn pair(self) -> Option<Pair> {
-        Some(self.pair).filter(|&it| it != NO_PAIR)
+        Some(self.pair).filter(|&it| it != NO_PAIR && it != LAPSED)
     }
 
     /// When it will let go of its pair.
@@ -75,10 +88,11 @@ impl Entry {
         self.pair().and(self.until())
     }
 
-    /// What is left of it in an epoch that closes `now`. A lapsed pair is not kept, since its codes may go to
+    /// What is left of it after an epoch's `close`. A lapsed pair is not kept, since its codes may go to
     /// other ids.
-    pub fn within(self, bounds: Bounds, now: Timestamp) -> Option<Self> {
-        let pair = if self.until > now { self.pair } else { NO_PAIR };
+    pub fn within(self, bounds: Bounds, close: Close) -> Option<Self> {
+        let lapsed = if close.marks_lapses { LAPSED } else { NO_PAIR };
+        let pair = self.pair().filter(|_| self.until <= close.now).map_or(self.pair, |_| lapsed);
         (self.version() >= bounds.floor).then_some(Self { pair, ..self })
     }
 

@@ -8,7 +8,7 @@ use tidewater::{Epoch, Keyed, Retention, Router, Scope, SegmentSet, Timestamp, W
 use crate::dated::{Dated, Table};
 use crate::dormant::Dormant;
 use crate::inputs::{Fact, Says};
-use crate::key::{Bounds, Entry, Key, Update};
+use crate::key::{Bounds, Close, Entry, Key, LAPSES_MARKED_SINCE_FORMAT, Update};
 use crate::lapses::Lapses;
 use crate::pair::Pair;
 use crate::tables::owner;
@@ -33,8 +33,8 @@ pub struct Keys {
     lapses: Lapses<Key, Entry>,
     /// Those of all the keys. They are not stored, but counted when first asked for.
     heap_bytes: Option<u64>,
-    /// When the epoch closed.
-    now: Timestamp,
+    marks_lapses: Box<dyn Fn(Epoch) -> bool + Send>,
+    close: Close,
     /// What the epoch has yet to get through: rows, keys that may have to go, and parts to search for more.
     rows: Vec<(Key, Entry)>,
     listed: Vec<Key>,
@@ -65,7 +65,8 @@ impl Keys {
             bounds: BOUNDS.open(scope, retention),
             lapses: Lapses::new(|entry: &Entry| entry.lapses_at()),
             heap_bytes: None,
-            now: Timestamp(i64::MIN),
+            marks_lapses: Box::new(scope.has_format(LAPSES_MARKED_SINCE_FORMAT)),
+            close: Close { now: Timestamp(i64::MIN), marks_lapses: false },
             rows: Vec::new(),
             listed: Vec::new(),
             parts: 0..0,
@@ -126,12 +127,12 @@ impl Keys {
     }
 
     pub fn start(&mut self, epoch: Epoch, now: Timestamp) {
-        self.now = now;
+        self.close = Close { now, marks_lapses: (self.marks_lapses)(epoch) };
         match self.lapses.due(now, &self.entries.now()) {
             Some(due) => self.listed = due,
             None => self.parts = 0..SegmentSet::COUNT,
         }
-        self.listed.extend(self.dormant.start(epoch).leaving);
+        self.dormant.start(epoch);
     }
 
     /// Does a little of the epoch's work, and `tells` of each pair that gains a key or loses one. Returns how
@@ -143,9 +144,11 @@ impl Keys {
             (keys, offered) = self.rows.drain(self.rows.len().saturating_sub(AT_A_TIME)..).unzip();
         } else if !self.listed.is_empty() {
             keys = self.listed.split_off(self.listed.len().saturating_sub(AT_A_TIME));
+        } else if let Some(leaving) = self.dormant.next_leaving() {
+            self.listed = leaving;
         } else if let Some(part) = self.parts.next() {
             let changing = entries.present.part(part).filter(|&(key, &entry)| {
-                entry.within(bounds_of(key.source, &all.present), self.now) != Some(entry)
+                entry.within(bounds_of(key.source, &all.present), self.close) != Some(entry)
             });
             self.listed.extend(changing.map(|it| it.0.clone()));
         } else {
@@ -166,7 +169,7 @@ impl Keys {
             if has_leapt {
                 self.dormant.set(&key, greatest);
             }
-            let new = greatest.and_then(|it| it.within(bounds, self.now));
+            let new = greatest.and_then(|it| it.within(bounds, self.close));
             if new == old {
                 continue;
             }

@@ -109,14 +109,10 @@ impl Muting {
     ) -> Counting {
         self.count_links();
         self.candidates.extend(self.ignored.write(epoch).mark(marks).iter().map(|it| it.0));
-        let mut greatest = BTreeMap::<String, u64>::new();
-        for HubLimit { kind, max_degree } in rows {
-            let limit = greatest.entry(kind).or_default();
-            *limit = max_degree.max(*limit);
-        }
+        let mut greatest = HubLimit::winners(rows);
         let mut limits = self.limits.write(epoch);
         let had_none = limits.present.is_empty();
-        greatest.retain(|kind, &mut limit| limits.set(kind.clone(), (limit > 0).then_some(limit)));
+        greatest.retain(|it| limits.set(it.kind.clone(), Some(it.max_degree).filter(|&it| it > 0)));
         self.limits_changed = !greatest.is_empty();
         self.over_limits.take_if(|_| self.limits_changed);
         self.limit_of_kind = limits_by_kind(&self.kinds, |kind| limits.present.get(kind).copied());

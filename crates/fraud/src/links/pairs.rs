@@ -15,7 +15,7 @@ use super::message::{Finding, Message};
 use super::muting::Counting;
 use super::records::{Change, Records, Sweep};
 use crate::dated::Dated;
-use crate::dormant::{Dormant, Start};
+use crate::dormant::Dormant;
 use crate::pair::{Pair, Record, keeper};
 use crate::tables::KEY_COUNTS;
 
@@ -93,10 +93,9 @@ impl Pairs {
         (epoch, now): (Epoch, Timestamp),
         (former, own): (impl Iterator<Item = (Pair, Timestamp)>, &[(Pair, Timestamp)]),
         causes: &mut VecDeque<(Pair, Cause)>,
-        out: &mut Vec<Message>,
     ) {
         let (dormant, records) = (&mut self.dormant, self.records.now());
-        let Start { may_have_leapt, leaving } = dormant.start(epoch);
+        let may_have_leapt = dormant.start(epoch);
         if dormant.is_idle() {
             return;
         }
@@ -117,12 +116,16 @@ impl Pairs {
                 Cause::Sighted(_) => {}
             }
         }
-        for pair in leaving {
-            let until = dormant.get(&pair);
-            causes.extend(until.filter(|&it| it > now).map(|it| (pair, Cause::Sighted(it))));
-            dormant.set(&pair, until);
+        dormant.returning(now, |it| causes.push_back(sighted(it)));
+    }
+
+    /// Does a little of what that has left to do, unless all is done.
+    pub fn tidy_dormant(&mut self, out: &mut Vec<Message>) -> Option<()> {
+        match self.dormant.next_changes() {
+            Some(changes) => out.extend(changes.map(|it| Message::Dormant(it.0, it.1))),
+            None => self.dormant.next_leaving()?.iter().for_each(|it| self.dormant.set(it, None)),
         }
-        out.extend(dormant.take_changes().map(|it| Message::Dormant(it.0, it.1)));
+        Some(())
     }
 
     /// The work ahead has `left` some lapsed pairs. A `whole` sweep also visits all that are cut.

@@ -10,8 +10,8 @@ use crate::inputs::{Fact, HubLimit, Says};
 pub enum Row {
     /// It is for its pair's keeper, or for its account's owner or its key's.
     Fact(Fact<u64>),
-    /// Every worker gets a copy.
-    Limit(WorkerId, Box<HubLimit>),
+    /// Every worker gets a copy of those that win among so many rows of `hub_limits`.
+    Limits(WorkerId, u32, Box<[HubLimit]>),
     /// Copies of rows of `ignored`, only so that every worker can reserve for them.
     Marked(WorkerId, Box<[(u64, bool)]>),
     /// This epoch has a row of `links`. Every worker is told, unless it knows of an earlier one.
@@ -25,7 +25,7 @@ impl Routed for Row {
                 Says::Keyed(update) => update.worker(router),
                 _ => router.worker_for(&it.account.max(it.other.unwrap_or(0))),
             },
-            Self::Limit(worker, _) | Self::Marked(worker, ..) | Self::Sum(worker) => *worker,
+            Self::Limits(worker, ..) | Self::Marked(worker, ..) | Self::Sum(worker) => *worker,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use hashbrown::hash_map::IntoIter;
-use tidewater::{Epoch, Retention, Scope, SecretHasher, Timestamp};
+use tidewater::{Epoch, Retention, Router, Scope, SecretHasher, Timestamp};
 use tidewater_rings::{Applied, Present, Reading, Stage};
 
 use super::ahead::Tables;
@@ -35,6 +35,7 @@ enum Step {
 
 pub struct Links {
     hasher: SecretHasher,
+    router: Router,
     has_skipped: Box<dyn Fn(Epoch) -> bool + Send>,
     sums: Sums,
     forecast: Forecast,
@@ -79,6 +80,7 @@ impl Links {
         let skipped_time = scope.skipped_time();
         Self {
             hasher: scope.hasher(),
+            router: scope.router(),
             has_skipped: Box::new(move |epoch| skipped_time(epoch).is_some()),
             sums,
             forecast: Forecast::new(scope.hasher()),
@@ -228,7 +230,7 @@ impl Stage for Links {
 
     fn hear(&mut self, epoch: Epoch, rows: &mut Vec<Row>) -> bool {
         let upcoming = self.upcoming.entry(epoch).or_default();
-        let runs = upcoming.hear(epoch, rows, &self.exposure);
+        let runs = upcoming.hear(epoch, rows, &self.router, &self.exposure);
         if upcoming.has_sum && self.epoch == Some(epoch) {
             self.sums.note_one();
         }
@@ -272,7 +274,7 @@ impl Stage for Links {
         self.pairs.records.tells_of_passing = self.counting == Counting::Changes;
         ahead.repeat_unlinked(&mut self.causes, self.hasher);
         let sightings = (ahead.former(), &ahead.sighted[..]);
-        self.pairs.follow_leap((epoch, now), sightings, &mut self.causes, out);
+        self.pairs.follow_leap((epoch, now), sightings, &mut self.causes);
         self.keys.start(epoch, now);
 
         let reads_links = self.sums.may_exist() || self.counting == Counting::Afresh;
@@ -331,9 +333,12 @@ impl Stage for Links {
             });
         } else if let Some(page) = self.uncounted.next() {
             graph.live_ends(page, |account, ends| out.push(Message::Degree(account, ends.into())));
+        } else if let Some(changes) = self.keys.dormant.next_changes() {
+            out.extend(changes.map(|it| Message::Dormant(it.0, it.1)));
         } else if self.step == Step::Gather {
-            self.keys.work(graph.epoch(), |pair, more| out.push(Message::Keyed(pair, more)))?;
-            out.extend(self.keys.dormant.take_changes().map(|it| Message::Dormant(it.0, it.1)));
+            if self.pairs.tidy_dormant(out).is_none() {
+                self.keys.work(graph.epoch(), |pair, more| out.push(Message::Keyed(pair, more)))?;
+            }
         } else if let (account, ends @ [_, ..]) = (self.recheck.0, &self.recheck.1[..]) {
             let (rest, some) = ends.split_at(ends.len().saturating_sub(AT_A_TIME));
             let pair = |far: u64| (account.min(far), account.max(far));

@@ -1,13 +1,14 @@
 //! What a worker knows of an epoch whose stage has yet to start.
 
-use tidewater::{Epoch, WorkerId};
+use tidewater::{Epoch, Router, WorkerId};
 use tidewater_rings::Present;
 
 use super::ahead::{Ahead, Sighting};
 use super::message::Message;
 use super::row::Row;
 use crate::inputs::{Fact, HubLimit, Says, remove_each, take_withdrawn};
-use crate::pair::Pair;
+use crate::key::Update;
+use crate::pair::{Pair, keeper};
 use crate::reserve::SharedExposure;
 
 #[derive(Default)]
@@ -38,10 +39,33 @@ fn sighting_of(fact: &Fact<u64>) -> Option<Sighting> {
     Some((pair_of(fact)?, until))
 }
 
+fn count_arrivals(epoch: Epoch, rows: &[Row], router: &Router, exposure: &SharedExposure) {
+    let mut exposure = exposure.lock();
+    let arrivals = exposure.arrivals.of(epoch);
+    for row in rows {
+        match row {
+            Row::Fact(Fact { says: Says::Until(_), .. }) => arrivals.sighted += 1,
+            Row::Fact(fact @ Fact { says: Says::Keyed(update), .. })
+                if matches!(**update, Update::Key(..)) =>
+            {
+                arrivals.add_keyed(pair_of(fact).map(|it| keeper(router, &it)))
+            }
+            _ => {}
+        }
+    }
+}
+
 impl Upcoming {
     /// Leaves only the `rows` that wait for the close. Returns whether the stage must run for any.
-    pub fn hear(&mut self, epoch: Epoch, rows: &mut Vec<Row>, exposure: &SharedExposure) -> bool {
+    pub fn hear(
+        &mut self,
+        epoch: Epoch,
+        rows: &mut Vec<Row>,
+        router: &Router,
+        exposure: &SharedExposure,
+    ) -> bool {
         let runs = rows.iter().any(|row| !matches!(row, Row::Sum(_)));
+        count_arrivals(epoch, rows, router, exposure);
         rows.retain(|row| {
             match row {
                 Row::Fact(fact @ Fact { says: Says::Until(_), .. }) => {
@@ -51,8 +75,8 @@ impl Upcoming {
                     self.needs_all_steps |= !matches!(says, Says::Ignore(_));
                     return true;
                 }
-                Row::Limit(_, limit) => {
-                    exposure.lock().new_limits.push((epoch, HubLimit::clone(limit)));
+                Row::Limits(_, rows, winners) => {
+                    exposure.lock().hear_limits(epoch, *rows, winners);
                     return true;
                 }
                 Row::Marked(_, marks) => {
@@ -80,7 +104,7 @@ impl Upcoming {
         for row in rows {
             match row {
                 Row::Fact(fact) => facts.push(fact),
-                Row::Limit(_, limit) => waited.limits.push(*limit),
+                Row::Limits(.., winners) => waited.limits.extend(winners),
                 Row::Marked(..) | Row::Sum(_) => {}
             }
         }

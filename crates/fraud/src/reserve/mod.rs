@@ -5,6 +5,7 @@
 //! all workers. By those, `exposure` finds the work that the awaited rows can cause, and `prices` says what it takes.
 //! Their `deadlines` bound what can lapse in one epoch. No output depends on any of it.
 
+mod arrivals;
 mod deadlines;
 mod exposure;
 mod lapsing;

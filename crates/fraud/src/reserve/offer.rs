@@ -4,7 +4,9 @@ use tidewater::{Awaited, Ids, Record};
 use tidewater_rings::{Change, LINKS};
 
 use crate::code::first_choice;
-use crate::inputs::{IGNORED, Mark, SIGHTINGS, Sighting, TextChange, UNLINKS, Unlink};
+use crate::inputs::{
+    HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, Sighting, TextChange, UNLINKS, Unlink,
+};
 use crate::keyed::{KEYED_LINKS, KeyedLink, Op};
 use crate::pair_changes::{PAIR_CHANGES, PairChange, PairOp};
 
@@ -20,6 +22,8 @@ pub struct Reading {
     pub has_sight: bool,
     /// How many of its rows are floors or horizons, which reach every worker.
     pub bounds: u64,
+    /// Those of its rows of `hub_limits` that win, in any order.
+    pub limits: Vec<HubLimit>,
 }
 
 /// `None` if no batch is on offer.
@@ -50,7 +54,8 @@ impl Reading {
         let has_sight = awaited
             .offered(PAIR_CHANGES)
             .any(|it: PairChange<A>| matches!(it.op, PairOp::Sight(_)));
-        Self { has_sight, linked, marks, removes_a_link, bounds }
+        let limits = HubLimit::winners(awaited.offered(HUB_LIMITS));
+        Self { has_sight, linked, marks, removes_a_link, bounds, limits }
     }
 }
 

@@ -143,7 +143,7 @@ impl Stage for Watch {
     }
 
     fn work(&mut self, graph: &mut Present, out: &mut Vec<Message>) -> Option<usize> {
-        let Some(part) = self.untold.next() else { return self.unused.as_mut()?.work(graph, out) };
+        let part = self.untold.next()?;
         let accounts = Vec::from_iter(self.flagged.now().part(part).map(|it| *it.0));
         for some in accounts.chunks(32) {
             graph.prefetch(some);
@@ -161,7 +161,9 @@ impl Stage for Watch {
         out: &mut Vec<Message>,
     ) -> Option<usize> {
         self.unused.iter_mut().for_each(|it| it.release(graph.epoch()));
-        self.keeper.ask_next(graph, out).or_else(|| self.holder.send_next(graph, out)).map(|()| 1)
+        let sent = self.keeper.ask_next(graph, out).or_else(|| self.holder.send_next(graph, out));
+        // An epoch may leave every id unused.
+        sent.map(|()| 1).or_else(|| self.unused.as_mut()?.work(graph, out))
     }
 
     fn reads(message: &Message) -> Option<Reading> {

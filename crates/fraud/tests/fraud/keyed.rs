@@ -1,7 +1,7 @@
 //! Keyed rows that come shuffled, repeated and stale, beside every other input.
 
 use tidewater::{Ids, Timestamp};
-use tidewater_fraud::{KeyedLink, Op};
+use tidewater_fraud::{KEYED_LINKS, KeyedLink, Op};
 use tidewater_rings::Limits;
 
 use crate::histories::seeds;
@@ -113,5 +113,28 @@ fn keyed_rows_that_a_leap_has_lapsed_come_back_when_the_time_is_set_back() {
         let mut trial = Trial::new(seed, ids, Limits::tiny);
         trial.leaps = vec![100];
         churn(trial, &[]);
+    }
+}
+
+/// An epoch of format 19 has taken the lapse for a deletion, and must do so again when it is replayed.
+#[test]
+fn a_keyed_link_that_has_lapsed_early_links_again_if_it_is_sent_after_the_time_is_set_back() {
+    let row = |op| KeyedLink { source: "cards".into(), version: 5, op };
+    let (key, until) = (|| "card".into(), Some(Timestamp(100)));
+    let link = row(Op::Link { key: key(), pair: (3u64, 4), until });
+    let deletion = row(Op::Delete { key: key(), until });
+    for (format, deletes, links) in [(20, false, true), (20, true, false), (19, false, false)] {
+        let mut run = crate::reserves::after(|_| ());
+        let mut is_linked_after = |time, rows: &[KeyedLink<u64>]| {
+            run.feed(KEYED_LINKS, rows);
+            run.set_closed_at(time);
+            run.set_format(format);
+            let epoch = run.finish_epoch_and_restart().epoch;
+            run.digest(epoch) != 0
+        };
+        assert!(is_linked_after(10, std::slice::from_ref(&link)));
+        assert!(!is_linked_after(200, &Vec::from_iter(deletes.then(|| deletion.clone()))));
+        assert!(!is_linked_after(20, &[]));
+        assert_eq!(is_linked_after(30, std::slice::from_ref(&link)), links, "format {format}");
     }
 }

@@ -4,7 +4,7 @@ use fastrand::Rng;
 use tidewater::{
     Awaited, Epoch, Ids, Offer, RowCounts, Scope, TestCluster, Timestamp, encode_batch,
 };
-use tidewater_fraud::{HUB_LIMITS, SIGHTINGS, UNLINKS, dataflow};
+use tidewater_fraud::{HUB_LIMITS, KEYED_LINKS, KeyedLink, Op, SIGHTINGS, UNLINKS, dataflow};
 use tidewater_rings::{LINKS, Limits};
 
 use crate::reserves::{DAY, LINKED, MUCH, after, awaited, reserved};
@@ -133,6 +133,33 @@ fn the_keeper_of_a_cut_devices_sightings_is_not_taken_for_a_sample_of_all_worker
         at_rest(&run)
     }));
     assert!(bytes.iter().all(|it| (MUCH / 2..MUCH * 5 / 4).contains(it)), "{bytes:?}");
+}
+
+#[test]
+fn awaited_rows_are_charged_to_one_keeper_only_if_they_may_all_be_on_it() {
+    let on_one_worker = |input: &str, devices: u64, have_arrived: bool| {
+        let mut run = four_workers(4, 0);
+        (0..2).for_each(|_| _ = run.finish_epoch());
+        let pairs = (0..LINKED).map(|it| (it, LINKED + it % devices));
+        let keyed = |pair: Pair| {
+            let op = Op::Link { key: pair.0.to_string().into(), pair, until: None };
+            KeyedLink { source: "cards".into(), version: 1, op }
+        };
+        match input {
+            _ if !have_arrived => {}
+            SIGHTINGS => run.feed(input, &sighted(pairs)),
+            _ => run.feed(input, &Vec::from_iter(pairs.map(keyed))),
+        }
+        run.cut_off();
+        let rows = [(Epoch(2), [(input.to_owned(), LINKED)].into())].into();
+        run.reserve(&awaited(&rows)).on_one_worker
+    };
+    for input in [SIGHTINGS, KEYED_LINKS] {
+        let on_their_way = on_one_worker(input, LINKED, false);
+        assert!(on_their_way > MUCH / 2);
+        assert_eq!(on_one_worker(input, 1, true), on_their_way, "{input} of one device");
+        assert!(on_one_worker(input, LINKED, true) < on_their_way / 10, "even {input}");
+    }
 }
 
 #[test]
