@@ -100,6 +100,15 @@ impl Lease {
         self.table.lock().grow(self.id, amount).is_some()
     }
 
+    /// Gives back what it has beyond `amount`, or [grows](Self::grow) to that.
+    #[must_use]
+    pub(crate) fn resize(&self, amount: usize) -> bool {
+        let mut table = self.table.lock();
+        let Some(entry) = table.remove(self.id) else { return false };
+        table.entries.insert(self.id, Entry { amount: 0, ..entry });
+        table.grow(self.id, amount).is_some()
+    }
+
     /// Says whether the node now waits for the client. While it does not, the lease is not evicted.
     pub(crate) fn set_waiting(&self, is_waiting: bool) {
         let now = Instant::now();
@@ -209,6 +218,16 @@ mod tests {
         take(&capacity, &[1]);
         assert_eq!(evicted(&held), [3]);
         assert!(!held[3].1.grow(0), "an evicted lease can take nothing more");
+    }
+
+    #[test]
+    fn a_lease_that_is_resized_keeps_only_what_it_needs() {
+        let (capacity, holder) =
+            (Capacity::new(10, Duration::MAX), Holder::at([10, 0, 0, 1].into()));
+        let lease = capacity.take(&holder, 8).unwrap();
+        assert!(capacity.take(&holder, 3).is_none() && lease.resize(7));
+        assert!(capacity.take(&holder, 4).is_none() && capacity.take(&holder, 3).is_some());
+        assert!(lease.resize(10) && !lease.resize(11));
     }
 
     #[test]

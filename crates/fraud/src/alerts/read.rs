@@ -14,8 +14,12 @@ pub struct Alerts {
     rings: Vec<(u64, usize)>,
     bodies: BTreeMap<usize, Body>,
     remains: BTreeMap<u64, Remains>,
+    /// In their place, for a lone alert that has accounts from too many rings.
+    left: Vec<u64>,
     /// If there may be more, they come after this ring.
     pub next: Option<u64>,
+    /// Whether it has ended for its size, short of its limit.
+    pub is_full: bool,
 }
 
 /// A ring has changed, and it has a flagged member or an account from a ring that had one.
@@ -54,8 +58,8 @@ async fn ask_all<J: AsOf>(job: &J, question: Question) -> Result<Vec<Answer>, J:
     job.ask_many_retained(ALERTS, questions.collect()).await
 }
 
-/// Up to `limit` of the `wanted` alerts, of the rings above `after`. The page ends early once it holds
-/// about `most_ids`.
+/// Up to `limit` of the `wanted` alerts, of the rings above `after`. The page ends early before it holds
+/// over `most_ids`, unless its first alert lists as many.
 pub async fn alerts<J: AsOf>(
     job: &J,
     wanted: Wanted,
@@ -77,26 +81,47 @@ pub async fn alerts<J: AsOf>(
 
     let (mut broken, mut accounts, mut taken) = (BTreeSet::new(), 0, 0);
     let mut used = BTreeSet::new();
-    while taken < limit.min(rings.len()) && accounts < most_ids {
-        let body = rings[taken].1;
-        accounts += if used.insert(body) { bodies[body].ids().count() } else { 0 };
-        let new = bodies[body].broken.iter().filter(|old| broken.insert(old.0));
-        accounts += new.map(|old| old.1.min(2 * LISTED as u64) as usize).sum::<usize>();
+    for &(_, key) in rings.iter().take(limit) {
+        if !used.contains(&key) {
+            let body = &bodies[key];
+            let new = body.broken.iter().filter(|old| !broken.contains(&old.0));
+            let of_remains: usize = new.map(|old| old.1.min(2 * LISTED as u64) as usize).sum();
+            let more = body.ids().count() + of_remains;
+            if taken > 0 && accounts + more > most_ids {
+                break;
+            }
+            accounts += more;
+            broken.extend(body.broken.iter().map(|old| old.0));
+            used.insert(key);
+        }
         taken += 1;
+        if accounts > most_ids {
+            break;
+        }
     }
     if taken < rings.len() {
         rings.truncate(taken);
         next = rings.last().map(|last| last.0);
     }
+    let is_full = next.is_some() && taken < limit;
     let mut by_keeper = BTreeMap::<WorkerId, Vec<u64>>::new();
     broken
         .iter()
         .for_each(|id| by_keeper.entry(job.router().worker_for(id)).or_default().push(*id));
-    let questions = Vec::from_iter(by_keeper.into_iter().map(|it| (it.0, Question::Remains(it.1))));
-    let answers: Vec<Answer> = job.ask_many_retained(ALERTS, questions).await?;
-    let remains = answers.into_iter().flat_map(|answer| answer.remains).collect();
+    let question = |old| match accounts > most_ids {
+        true => Question::Left(old, rings[0].0),
+        false => Question::Remains(old),
+    };
+    let questions = Vec::from_iter(by_keeper.into_iter().map(|it| (it.0, question(it.1))));
+    let (mut remains, mut left) = (BTreeMap::new(), Vec::new());
+    for answer in job.ask_many_retained::<_, Answer>(ALERTS, questions).await? {
+        remains.extend(answer.remains);
+        left.extend(answer.left);
+    }
+    keep_smallest(&mut left);
+    left.shrink_to_fit();
     let bodies = bodies.into_iter().enumerate().filter(|it| used.contains(&it.0)).collect();
-    Ok(Alerts { rings, bodies, remains, next })
+    Ok(Alerts { rings, bodies, remains, left, next, is_full })
 }
 
 impl Alerts {
@@ -106,8 +131,13 @@ impl Alerts {
         let Body { size, kinds, flagged, flagged_members, was, joined, broken, notes, .. } =
             self.bodies[&body].clone();
         let Notes { truncated, cleared } = notes;
-        let mut left = Vec::new();
-        broken.iter().for_each(|old| self.remains[&old.0].lacked_by(ring, &mut left));
+        let mut left = self.left.clone();
+        for old in broken.iter().filter(|_| !self.remains.is_empty()) {
+            self.remains[&old.0].lacked_by(ring, &mut left);
+            if left.len() > 8 * LISTED {
+                keep_smallest(&mut left);
+            }
+        }
         if broken.len() > 1 {
             keep_smallest(&mut left);
         }
@@ -129,6 +159,7 @@ impl Alerts {
     pub fn bytes(&self) -> usize {
         let of_remains = self.remains.values().map(|it| 2 * it.accounts().len());
         8 * (2 * self.rings.len()
+            + self.left.len()
             + self.bodies.values().map(Body::weight).chain(of_remains).sum::<usize>())
     }
 
@@ -140,5 +171,6 @@ impl Alerts {
             .map(|it| it.0)
             .chain(self.bodies.values().flat_map(Body::ids))
             .chain(in_remains)
+            .chain(self.left.iter().copied())
     }
 }

@@ -10,7 +10,7 @@ use tidewater::{
 
 use super::bases::{Based, Bases};
 use super::remains::Remains;
-use super::share::Body;
+use super::share::{Body, keep_smallest};
 
 /// The name of the question. Under this name, stored rows can still be read after an upgrade.
 pub const ALERTS: &str = FEED;
@@ -46,6 +46,8 @@ pub enum Question {
     Count(Wanted),
     /// The remains of these old rings, which are in ascending order.
     Remains(Vec<u64>),
+    /// The smallest accounts in those remains that this new ring lacks.
+    Left(Vec<u64>, u64),
 }
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -55,6 +57,7 @@ pub struct Answer {
     pub complete_to: Option<u64>,
     pub count: u64,
     pub remains: Vec<(u64, Remains)>,
+    pub left: Vec<u64>,
 }
 
 /// The last ring of some items, and their encoding.
@@ -181,24 +184,26 @@ impl Store {
                 let groups = groups.filter(|(body, _)| wanted.includes(body));
                 answer.count = groups.map(|(_, rings)| rings.len() as u64).sum();
             }
-            Question::Remains(rings) => {
-                let before = rings.first().and_then(|first| first.checked_sub(1));
-                let is_wanted = |ring: u64| rings.binary_search(&ring).is_ok();
-                // A base is missing only if the epoch has just expired, and then no answer is given.
-                let expand = |(ring, it)| Some((ring, self.bases.expand(ring, &it)?));
-                let whole = self.remains.read::<Vec<(u64, Remains)>>(epoch, before).map(|it| it.1);
-                let rest = self.differences.read::<Vec<(u64, Based)>>(epoch, before).map(|it| {
-                    it.1.into_iter().filter(|it| is_wanted(it.0)).filter_map(expand).collect()
-                });
-                for page in whole.chain(rest) {
-                    answer.remains.extend(page.into_iter().filter(|it| is_wanted(it.0)));
-                    if answer.remains.len() == rings.len() {
-                        break;
-                    }
+            Question::Remains(rings) => answer.remains.extend(self.remains_of(epoch, &rings)),
+            Question::Left(rings, ring) => {
+                for (_, remains) in self.remains_of(epoch, &rings) {
+                    remains.lacked_by(ring, &mut answer.left);
+                    keep_smallest(&mut answer.left);
                 }
             }
         }
         answer
+    }
+
+    fn remains_of(&self, epoch: Epoch, rings: &[u64]) -> impl Iterator<Item = (u64, Remains)> {
+        let before = rings.first().and_then(|first| first.checked_sub(1));
+        let is_wanted = |ring: u64| rings.binary_search(&ring).is_ok();
+        let whole = self.remains.read::<Vec<(u64, Remains)>>(epoch, before).flat_map(|it| it.1);
+        let rest = self.differences.read::<Vec<(u64, Based)>>(epoch, before).flat_map(|it| it.1);
+        // A base is missing only if the epoch has just expired, and then no answer is given.
+        let expand = |(ring, it)| Some((ring, self.bases.expand(ring, &it)?));
+        let rest = rest.filter(move |it| is_wanted(it.0)).filter_map(expand);
+        whole.filter(move |it| is_wanted(it.0)).chain(rest).take(rings.len())
     }
 }
 

@@ -15,11 +15,15 @@ use utoipa::{IntoParams, ToSchema};
 use super::ids::{Id, Names, Naming};
 use super::replies::{Heading, Ring, before_last_list};
 use super::requests::{LARGEST_PAGE, Paging};
+use super::stride::ID_OVERHEAD_BYTES;
 use crate::alerts;
+use crate::code::LONGEST_ID;
 
-/// A page ends early once it holds about so many ids. Either takes some 20 MiB at most.
+/// A page ends early before it holds so many ids. Either takes some 20 MiB at most.
 const MOST_NUMBERS: usize = 1 << 21;
 const MOST_TEXTS: usize = 1 << 16;
+/// So many are gathered without taking room first, but not their texts.
+const FEW_IDS: usize = MOST_TEXTS;
 /// An alert has five lists of ids.
 const MOST_IN_AN_ALERT: usize = 5 * alerts::LISTED;
 const WRITTEN_NUMBER_BYTES: usize = 23;
@@ -130,8 +134,15 @@ pub async fn follow_alerts(
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
     let wishes = (filter, Repeats::accepted_by(&headers));
+    let room = replier.clone();
     let first_page = move |epoch| {
-        gather(workers.clone(), naming.clone(), epoch, wishes.clone(), (None, LARGEST_PAGE))
+        gather(
+            (workers.clone(), room.clone()),
+            naming.clone(),
+            epoch,
+            wishes.clone(),
+            (None, LARGEST_PAGE),
+        )
     };
     replier.events(&start, &headers, first_page).await
 }
@@ -156,11 +167,12 @@ pub async fn alerts_of_epoch(
     headers: HeaderMap,
 ) -> Result<Response, Problem> {
     let wishes = (filter, Repeats::accepted_by(&headers));
-    replier.event(gather(workers, naming, Epoch(epoch), wishes, paging.parse()?)).await
+    let page = gather((workers, replier.clone()), naming, Epoch(epoch), wishes, paging.parse()?);
+    replier.event(page).await
 }
 
 async fn gather(
-    workers: Workers,
+    (workers, replier): (Workers, Replier),
     naming: Naming,
     epoch: Epoch,
     (filter, mut repeats): (Filter, Option<Repeats>),
@@ -168,8 +180,12 @@ async fn gather(
 ) -> Result<Gathered, Problem> {
     let job = workers.stored_in(epoch).await?;
     let wanted = alerts::Wanted { max_size: filter.max_size, flagged: filter.flagged };
-    let most_ids = if naming.0.are_numbers() { MOST_NUMBERS } else { MOST_TEXTS };
-    let found = alerts::alerts(&job, wanted, after.map(|[ring]| ring), (limit, most_ids)).await?;
+    let page = |most_ids| alerts::alerts(&job, wanted, after.map(|[ring]| ring), (limit, most_ids));
+    let mut found = page(FEW_IDS).await?;
+    if found.is_full && naming.0.are_numbers() {
+        replier.make_room(MOST_NUMBERS * size_of::<(u64, u64)>()).await?;
+        found = page(MOST_NUMBERS).await?;
+    }
     if found.next.is_some() {
         job.hold_unless_recent();
     }
@@ -178,6 +194,9 @@ async fn gather(
         _ => None,
     };
     let ids = if naming.0.are_numbers() { Vec::new() } else { found.ids().collect() };
+    if !ids.is_empty() {
+        replier.make_room(ids.len() * (ID_OVERHEAD_BYTES + LONGEST_ID)).await?;
+    }
     let (names, heading) = (naming.names(&job, ids).await?, Heading::new(&job, &naming).await?);
     let start = before_last_list(&Alerts {
         cluster: workers.cluster(),

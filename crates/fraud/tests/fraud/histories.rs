@@ -166,6 +166,22 @@ fn alerts_are_right_as_a_giant_ring_sheds_splits_and_mends() {
 }
 
 #[test]
+fn an_alert_with_accounts_from_many_broken_rings_gathers_little_more_than_it_lists() {
+    let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());
+    let owners = || (1..=40).map(|it| it * 1000);
+    let ring = |owner| (1..200).map(move |it| Row::Change(owner, owner + it, 1));
+    trial.epoch(owners().flat_map(ring).chain(owners().map(|it| Row::Flag(it, true))).collect());
+    let moves = |owner| [Row::Change(owner, owner + 1, -1), Row::Change(owner + 1, 0, 1)];
+    trial.epoch(owners().flat_map(moves).collect());
+    trial.finish();
+    let job = trial.as_of(1).1;
+    let page = tidewater_fraud::alerts(&job, Default::default(), None, (100, 2000));
+    let page = futures_util::FutureExt::now_or_never(page).unwrap().unwrap();
+    assert_eq!((page.get(0).unwrap().left.len(), page.next), (1000, Some(0)));
+    assert!(page.ids().count() < 2000, "{}", page.ids().count());
+}
+
+#[test]
 fn the_alert_of_a_ring_with_over_1000_flags_names_those_that_are_new_to_it() {
     let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());
     let mut rows = Vec::from_iter((1..1500).map(|it| Row::Change(0, it, 1)));

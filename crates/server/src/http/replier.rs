@@ -10,13 +10,14 @@ use axum::http::{HeaderMap, header};
 use axum::response::{IntoResponse, Response};
 use futures_util::stream::{self, BoxStream};
 use futures_util::{Stream, StreamExt, TryFutureExt, TryStreamExt};
+use parking_lot::Mutex;
 use tidewater_progress::Epoch;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::announcements::{Announcement, Start, Subscriber, UNBUFFERED};
 use super::api::Api;
 use super::framing::streamed;
-use crate::capacity::Holder;
+use crate::capacity::{Holder, Lease};
 use crate::problem::Problem;
 use crate::timings::{CLIENT_IDLE, KEEP_ALIVE};
 
@@ -31,6 +32,8 @@ const PIECE_BYTES: usize = 1 << 15;
 pub struct Replier {
     api: Arc<Api>,
     holder: Holder,
+    /// What has been [taken](Replier::make_room) for the event that is being gathered.
+    room: Arc<Mutex<Option<Lease>>>,
 }
 
 /// JSON with no line break, whose facts have been gathered. It is written only as fast as it is read.
@@ -43,7 +46,17 @@ pub struct Gathered {
 
 impl Replier {
     pub(super) fn new(api: Arc<Api>, holder: Holder) -> Self {
-        Self { api, holder }
+        Self { api, holder, room: Arc::default() }
+    }
+
+    /// Waits until the node has room for the event that is being gathered to take so many `bytes`. Call it before
+    /// gathering more than a few MiB. The event keeps what it needs of that room.
+    pub async fn make_room(&self, bytes: usize) -> Result<(), Problem> {
+        self.room.lock().take();
+        let lease = self.api.gateway.limits.download(&self.holder, bytes).await?;
+        lease.set_waiting(false);
+        *self.room.lock() = Some(lease);
+        Ok(())
     }
 
     /// JSON that is read from the workers as it is sent. An error after the first 256 KiB breaks it off.
@@ -139,13 +152,20 @@ impl Replier {
         gather: impl Future<Output = Result<Gathered, Problem>>,
         around: [&str; 2],
     ) -> Result<BoxStream<'static, Vec<u8>>, Problem> {
-        let _turn = self.api.gateway.limits.event().await?;
-        let Gathered { bytes, pieces } = gather.await?;
+        let limits = &self.api.gateway.limits;
+        let _turn = limits.event().await?;
+        let gathered = gather.await;
+        let room = self.room.lock().take();
+        let Gathered { bytes, pieces } = gathered?;
         let [start, end] = around.map(|text| [text.as_bytes().to_vec()]);
         let mut pieces = joined(start.into_iter().chain(pieces).chain(end)).peekable();
         // TLS makes a copy of the piece that is being sent.
         let sending = 2 * pieces.peek().map_or(0, Vec::len).min(PIECE_BYTES);
-        let lease = self.api.gateway.limits.download(&self.holder, bytes + sending).await?;
+        let lease = match room.filter(|it| limits.refit_download(it, bytes + sending)) {
+            Some(lease) => lease,
+            None => limits.download(&self.holder, bytes + sending).await?,
+        };
+        lease.set_waiting(true);
         let pieces = stream::unfold((pieces, lease), async |(mut pieces, lease)| {
             let piece = pieces.next()?;
             if piece.len() >= PIECE_BYTES {
