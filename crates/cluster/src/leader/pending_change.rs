@@ -135,7 +135,9 @@ impl PendingChange {
         let is_cheap = self.is_cheap(situation) || (waited >= WAIT_FOR_CHECKPOINT && is_bearable);
         // Neither add to a backlog, nor restart one replica while another is still catching up.
         let has_backlog = announcer.backlog_from(cx).next() < state.open_epoch();
+        // A broken one never will, and may be waiting for this very change.
         let is_covered = (cx.generations().filter(|other| other.replica != self.replica))
+            .filter(|other| !survey.is_broken(other.replica))
             .all(|other| announcer.unfinished_in(other).next() >= state.open_epoch());
         let may_disturb = match has_backlog {
             true => waited >= WAIT_FOR_BACKLOG && !detector.is_any_recovering(cx),

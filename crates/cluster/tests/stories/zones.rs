@@ -109,6 +109,23 @@ fn fewer_replicas_cost_no_node_its_workers_while_no_epoch_closes() {
 }
 
 #[test]
+fn a_surplus_replica_makes_way_for_one_that_has_broken_meanwhile() {
+    let mut world = World::new(3, |config| config.replicas = 2);
+    world.finish_epochs(0, 4);
+    let victim = if world.leader(0) == 2 { 0 } else { 2 };
+    rearrange(&mut world, replicas(1)).unwrap();
+    world.kill(victim);
+    world.run_for(seconds(1));
+    world.start(victim);
+    let deadline = world.now + seconds(40);
+    while layout(&world, 1).len() > 1 {
+        assert!(world.now < deadline, "{:?}", layout(&world, 1));
+        world.finish_epochs(1, 1);
+    }
+    world.finish_epochs(1, 2);
+}
+
+#[test]
 fn a_node_that_replaces_another_works_in_its_own_zone() {
     let mut world = World::new(9, three_zones);
     world.finish_epochs(0, 4);
