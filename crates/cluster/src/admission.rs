@@ -308,7 +308,8 @@ pub(crate) fn reserve(
 }
 
 /// Refuses to give up nodes whose memory the job needs. Those that are down give none, and to remove
-/// them may be the only way to make room on the disks.
+/// them may be the only way to make room on the disks. But it also shrinks the homes of several replicas, so that may
+/// have to wait until there are fewer.
 pub(crate) fn vet(cx: &Context, resize: &Resize, news: &HeartbeatReply) -> Result<(), Objection> {
     let (membership, reachable) = (cx.state().membership(), cx.ledger.reachable());
     let added = resize.add.iter().map(|&(node, _)| node);
@@ -317,12 +318,15 @@ pub(crate) fn vet(cx: &Context, resize: &Resize, news: &HeartbeatReply) -> Resul
     let fewest = fewest_members(remaining.len() as u32, &cx.config);
     let needed = cx.memory.forecast(cx.state(), fewest).needed(0);
     let limit = limit_of(cx.smallest_budget(news).1);
-    let gives_up_memory =
-        fewest < cx.fewest_nodes() && resize.remove.iter().any(|node| reachable.contains(node));
-    if gives_up_memory && needed > limit {
-        return Err(Objection::TooLittleMemory { needed, limit });
+    if fewest >= cx.fewest_nodes() || needed <= limit {
+        Ok(())
+    } else if fewest <= remaining.len() as u32 / 2 {
+        Err(Objection::TooManyReplicas { needed, limit })
+    } else if resize.remove.iter().any(|node| reachable.contains(node)) {
+        Err(Objection::TooLittleMemory { needed, limit })
+    } else {
+        Ok(())
     }
-    Ok(())
 }
 
 /// Refuses to add nodes if one restored machine could then fork the cluster. This is judged before the

@@ -76,7 +76,7 @@ pub use node::Node;
 pub use placement::{fewest_nodes, usual_replicas, usual_workers};
 pub use protocol::{
     ArrivingAnswer, Ask, Backpressure, Blocker, Bottleneck, Failure, Lane, MemoryStatus, Message,
-    Reply, Resource, Shortage, Timing, WrongBuild,
+    Reply, Resource, Shortage, Timing, WrongBuild, ceiling_of, limit_of, out_of_memory,
 };
 pub use status::{CheckpointStatus, GenerationStatus, NodeStatus, Status};
 pub use tidewater_ledger as ledger;

@@ -7,7 +7,7 @@
 //! it had as many workers as failures can leave it with:
 //!
 //! ```text
-//!   needed = empty + ledger + peak(most_workers × (settled + buffers), most_workers × growth) + reserved
+//!   needed = empty + ledger + peak(most_workers × (settled + buffers), most_workers × growth) + reserved + cold
 //! ```
 //!
 //! - `empty` is what the process takes with no workers.
@@ -20,6 +20,7 @@
 //!   [admission](crate::admission) keeps them small instead.
 //! - `reserved` is what the job [says](tidewater_dataflow::Scope::reserve_memory) that work which it has
 //!   not begun will take, less the part of the margin that such work may use.
+//! - `cold` is the part of those workers' cold state for which this node's disk would have no room.
 //!
 //! There is one exception. Rows are reserved for at their dearest, and a node that is idle has no
 //! measurement to wait for that could make room. So while it is within the limit, the reservation for
@@ -31,14 +32,14 @@
 //! A node that has only the checkpoint and the input to go by must assume the worst. So it keeps that guess
 //! to itself, and drops it as soon as it hears from nodes that have measured their workers.
 //!
-//! It is a forecast and not a bound: a job that reserves nothing can make any amount of state out of one row.
-//! Such a job fails when its node [is running out](Memory::is_running_out), so that the node lives.
+//! It is a forecast and not a bound: a job can make any amount of state out of one row. So the driver holds the
+//! workers at a [ceiling](ceiling_of), and the job fails if no room is found, so that the node lives.
 
 use tidewater_dataflow::Reserve;
 use tidewater_ledger::{self as ledger, Checkpoint, Room, State};
 use tidewater_progress::Epoch;
 
-use crate::protocol::{MemoryStatus, Shortage, limit_of, worker_memory_of};
+use crate::protocol::{MemoryStatus, Shortage, ceiling_of, limit_of, worker_memory_of};
 
 /// What an open epoch's growth comes to once it closes, since operators put off work until then.
 const CLOSE_PERCENT: u64 = 175;
@@ -91,9 +92,6 @@ const UNSAVED_BATCH_BYTES: u64 = 500;
 const BATCH_ID_BYTES: u64 = 200;
 /// A snapshot of the ledger takes up to as much again, and is over within so many measurements.
 const SNAPSHOT_MEASUREMENTS: usize = 20;
-/// A job is stopped before it has this part of the budget. That may take as long as so many measurements.
-const LAST_PERCENT: u64 = 95;
-const MEASUREMENTS_TO_STOP: u64 = 2;
 /// Room for more than a few terabytes is as good as any.
 const ROOM_BITS: u32 = 42;
 
@@ -143,6 +141,9 @@ pub(crate) struct Memory {
     pub unread_room: Option<Room>,
     /// That of any node, as far as this one has heard.
     pub smallest_budget: u64,
+    /// The cold state that is on this node's disk, and how much more of it would fit there.
+    pub cold_moved: u64,
+    pub cold_room: u64,
 }
 
 /// What a node would need, as a function of the input that it takes from now on.
@@ -151,6 +152,8 @@ pub(crate) struct Forecast {
     ledger: u64,
     workers: u64,
     most_workers: u64,
+    /// Their cold state that would stay in memory.
+    cold: u64,
     basis: Basis,
     /// The input that `settled` does not include, for one worker.
     input: u64,
@@ -177,6 +180,7 @@ struct Basis {
     unfinished: Epoch,
     /// As last measured.
     size: u64,
+    cold: u64,
     is_idle: bool,
     /// As last measured while that epoch was open or its input was being computed, with the input that had
     /// been computed by then.
@@ -239,6 +243,8 @@ impl Memory {
             offered: None,
             unread_room: None,
             smallest_budget: budget,
+            cold_moved: 0,
+            cold_room: u64::MAX,
         }
     }
 
@@ -264,12 +270,11 @@ impl Memory {
         added * self.workers.div_ceil(fewest_nodes.into()) > self.smallest_budget / DEAR_ONE_IN
     }
 
-    /// Whether the process is over its limit, and keeps growing at a pace that is about to use up its budget.
-    pub fn is_running_out(&self) -> bool {
-        let [latest, before, earlier, ..] = self.recent;
-        let pace = latest.saturating_sub(before).min(before.saturating_sub(earlier));
-        let soon = latest.saturating_add(MEASUREMENTS_TO_STOP * pace);
-        pace > 0 && latest > limit_of(self.budget) && soon > self.budget / 100 * LAST_PERCENT
+    /// The fewest nodes whose memory would hold the workers as they are, with nothing to spare.
+    pub fn fewest_that_hold(&self) -> u64 {
+        let room = ceiling_of(self.smallest_budget).saturating_sub(self.empty() + self.ledger);
+        let worker = self.basis.map_or(0, |basis| basis.settled);
+        self.workers.div_ceil(room.checked_div(worker).unwrap_or(u64::MAX).max(1))
     }
 
     fn empty(&self) -> u64 {
@@ -303,6 +308,7 @@ impl Memory {
         if activity != Activity::Recovering {
             (basis.settled, basis.is_measured) = (basis.settled.min(size), true);
         }
+        basis.cold = self.cold_moved / u64::from(holding.workers);
         (basis.size, basis.is_idle) = (size, activity == Activity::Idle);
         let is_open = unfinished >= state.open_epoch();
         if activity == Activity::Recovering || !is_open && basis.growth == 0 {
@@ -368,6 +374,8 @@ impl Memory {
             ledger: self.ledger,
             workers: self.workers,
             most_workers,
+            cold: (most_workers * basis.cold)
+                .saturating_sub(self.cold_moved.saturating_add(self.cold_room)),
             input: input / self.workers,
             closed: closed / self.workers,
             later: state.computable_bytes_from(basis.unfinished.next()) / self.workers,
@@ -399,6 +407,7 @@ impl Forecast {
         Forecast {
             basis: Basis::default(),
             ledger: 0,
+            cold: 0,
             input: 0,
             closed: 0,
             later: 0,
@@ -455,7 +464,7 @@ impl Forecast {
         let reserved =
             (self.reserved + for_others).saturating_sub(self.reserve_margin + self.standing_margin);
         let at_peak = peak(most * (settled + buffers), most * growth) + reserved;
-        self.empty + self.ledger + at_peak.max(most * size)
+        self.empty + self.ledger + self.cold + at_peak.max(most * size)
     }
 
     /// What the node would need for its workers as they were last measured, with no guess in it.

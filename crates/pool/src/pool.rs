@@ -23,14 +23,24 @@ struct Shared {
     stopping: AtomicBool,
     /// Whether no thread has woken since the last roll call.
     is_called: AtomicBool,
+    gate: Box<dyn Fn(&Engine) -> bool + Send + Sync>,
 }
 
 impl Pool {
     /// Starts `threads` threads, with nothing to run yet.
     pub fn new(threads: usize) -> Self {
+        Self::with_gate(threads, |_| true)
+    }
+
+    /// The same, but a thread takes no step until the `gate` allows it. That is asked again at once, so it should
+    /// wait a moment before it refuses.
+    pub fn with_gate(
+        threads: usize,
+        gate: impl Fn(&Engine) -> bool + Send + Sync + 'static,
+    ) -> Self {
         let (engine, replacements, stopping, is_called) = Default::default();
-        let shared =
-            Arc::new(Shared { bell: Bell::new(), engine, replacements, stopping, is_called });
+        let (bell, gate) = (Bell::new(), Box::new(gate));
+        let shared = Arc::new(Shared { bell, engine, replacements, stopping, is_called, gate });
         let spawn = |number| {
             let shared = shared.clone();
             let thread = thread::Builder::new().name(format!("pool-{number}"));
@@ -80,11 +90,11 @@ impl Shared {
             return self.is_called.store(false, Ordering::SeqCst);
         };
         loop {
-            let worked = engine.work(scratch);
+            let may_have_more = !(self.gate)(&engine) || engine.work(scratch);
             if self.replacements.load(Ordering::SeqCst) != seen {
                 return self.bell.ring();
             }
-            if !self.bell.answer() && !worked {
+            if !self.bell.answer() && !may_have_more {
                 return;
             }
         }

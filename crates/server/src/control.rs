@@ -104,9 +104,11 @@ impl Control {
                 measure_memory_at = self.now() + MEASURE_MEMORY_EVERY;
                 self.trace.measure_machine();
                 self.node.set_stolen_time(self.cpu.latest().stolen_percent);
+                self.node.set_cold_bytes(self.disk.cold.moved_bytes());
                 if let Some(Used { bytes, program }) = self.gauge.used() {
                     self.node.set_used_memory(bytes, program);
                 }
+                self.disk.cold.set_least_free(self.node.disk_kept_from_cold_state());
             }
             if self.now() >= measure_machine_at {
                 measure_machine_at = self.now() + MEASURE_MACHINE_EVERY;
@@ -340,7 +342,9 @@ impl Control {
             self.pool(task.urgency())
         };
         let (recorder, queued_at) = (self.trace.recorder.clone(), self.trace.recorder.now());
+        let guard = self.runner.guard.clone();
         pool.add(move || {
+            task.restored_engine().inspect(|engine| guard.await_room(engine));
             let (event, before) = (recorder.begin(Kind::Task, task.label()), thread_cpu_micros());
             let done = task.run();
             let (waited, cpu) = (event.at - queued_at, thread_cpu_micros() - before);

@@ -39,7 +39,7 @@ use tidewater_ledger::{
     BlobId, DiskError, DiskId, DiskRequest, DiskResult, Ledger, LogKey, Stored, Urgency, YIELDED,
 };
 
-use self::cold_file::ColdFile;
+use self::cold_file::{ColdFile, ColdUse};
 pub(crate) use self::files::SETTINGS;
 use self::files::{RESERVE_BYTES, is_full};
 pub use self::folder::DISK_FORMAT;
@@ -87,8 +87,7 @@ pub(crate) struct Disk {
     patrol: ThreadPool,
     /// Present if the folder may have a hidden quota.
     prober: Option<ThreadPool>,
-    /// What [`Disk::room_bytes`] last found.
-    last_room: Arc<AtomicU64>,
+    pub(crate) cold: Arc<ColdUse>,
     store: Arc<Store>,
 }
 
@@ -180,19 +179,22 @@ impl Disk {
             patrol: ThreadPool::spawn("disk-patrol", 1, Priority::Normal),
             prober: (store.folder.probe.is_some())
                 .then(|| ThreadPool::spawn("disk-probe", 1, Priority::Normal)),
-            last_room: Arc::default(),
+            cold: Arc::default(),
             store,
         };
         Ok((disk, stored))
     }
 
-    /// A place for the workers' cold values, of which the newest `resident_bytes` stay in memory.
+    /// A place for the workers' cold values, of which the newest `resident_bytes` stay in memory. It takes
+    /// any room that the disk has while the process is over its `memory_limit`.
     pub(crate) fn cold_store(
         &self,
         resident_bytes: usize,
+        memory_limit: u64,
     ) -> Arc<dyn tidewater_dataflow::ColdStore> {
-        let (folder, room) = (self.store.folder.path.clone(), self.last_room.clone());
-        Arc::new(ColdFile::spawn(folder, resident_bytes, move || room.load(Relaxed)))
+        let (folder, store) = (self.store.folder.path.clone(), Arc::downgrade(&self.store));
+        let room = move || store.upgrade().map_or(0, |it| it.room_bytes());
+        Arc::new(ColdFile::spawn((folder, self.cold.clone()), (resident_bytes, memory_limit), room))
     }
 
     /// Starts a request, and returns at once.
@@ -263,9 +265,7 @@ impl Disk {
 
     /// How many more bytes of fragments would fit.
     pub(crate) fn room_bytes(&self) -> u64 {
-        let room = self.store.room_bytes();
-        self.last_room.store(room, Relaxed);
-        room
+        self.store.room_bytes()
     }
 
     /// Whether part of a long write has been finished since this was last asked.

@@ -19,6 +19,7 @@ use tokio::sync::oneshot;
 
 use crate::engine_trace::EngineTrace;
 use crate::events::{Event, Events};
+use crate::memory_guard::MemoryGuard;
 use crate::metrics::Traffic;
 use crate::os::Priority;
 use crate::queue_room::QueueRoom;
@@ -30,6 +31,8 @@ use tidewater_cluster::Lane;
 pub(crate) struct EngineRunner {
     current: Arc<Current>,
     pool: Pool,
+    /// The workers' steps wait for it, and so must whatever else adds to their state.
+    pub(crate) guard: Arc<MemoryGuard>,
     flusher: Option<JoinHandle<()>>,
 }
 
@@ -62,8 +65,12 @@ impl EngineRunner {
         queue_bytes: usize,
         transport: Arc<Transport>,
         events: Events,
+        guard: MemoryGuard,
     ) -> EngineRunner {
-        let pool = threads::spawn("pool", Priority::Normal, move || Pool::new(threads)).join();
+        let guard = Arc::new(guard);
+        let gate = guard.clone();
+        let start = move || Pool::with_gate(threads, move |engine| gate.allows_a_step(engine));
+        let pool = threads::spawn("pool", Priority::Normal, start).join();
         let (pool, (flags, raised)) = (pool.expect("a pool starts"), Default::default());
         let trace = EngineTrace::new(transport.recorder.clone());
         let signals = Arc::new(Signals { bell: pool.bell(), events, flags, raised, trace });
@@ -76,7 +83,7 @@ impl EngineRunner {
         let flushed = current.clone();
         let flusher =
             threads::spawn("flush", Priority::Prompt, move || flushed.flush_all(&transport));
-        EngineRunner { current, pool, flusher: Some(flusher) }
+        EngineRunner { current, pool, guard, flusher: Some(flusher) }
     }
 
     /// For the engines that will be run here.

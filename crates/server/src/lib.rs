@@ -30,6 +30,7 @@ mod gateway;
 mod http;
 mod job;
 mod leaps;
+mod memory_guard;
 mod metrics;
 mod os;
 mod problem;

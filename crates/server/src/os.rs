@@ -18,7 +18,7 @@ pub(crate) use self::cpu::{cpu_demand, take_wait_for_core, thread_cpu_micros};
 pub(crate) use self::descriptors::ConnectionLimits;
 pub use self::descriptors::allow_many_connections;
 pub(crate) use self::listen::{accept, bind};
-pub(crate) use self::memory::{MemoryGauge, Used};
+pub(crate) use self::memory::{MemoryGauge, Used, resident_bytes};
 pub use self::overflow::catch_stack_overflows;
 pub(crate) use self::overflow::overflowed_generation;
 pub(crate) use self::packets::PacketCounter;

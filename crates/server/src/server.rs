@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tidewater_cluster::{Node, NodeId, Stored};
+use tidewater_cluster::{Node, NodeId, Stored, limit_of};
 use tidewater_dataflow::Engine;
 use tidewater_dataflow::Reads;
 use tidewater_pool::chore;
@@ -26,6 +26,7 @@ use crate::events::{Event, Events};
 use crate::gateway::Gateway;
 use crate::gateway::View;
 use crate::http::{self, Api};
+use crate::memory_guard::MemoryGuard;
 use crate::metrics::Metrics;
 use crate::os::MemoryGauge;
 use crate::os::Priority;
@@ -217,8 +218,14 @@ impl Parts {
         let transport = Transport::new(identity, peer_addresses, metrics.traffic.clone())
             .with_recorder(recorder.clone());
         let transport = Arc::new(transport.with_initial_nodes(config.initial_nodes()));
-        let runner =
-            EngineRunner::spawn(threads, queue_bytes(memory), transport.clone(), events.clone());
+        let guard = MemoryGuard::new(id, memory);
+        let runner = EngineRunner::spawn(
+            threads,
+            queue_bytes(memory),
+            transport.clone(),
+            events.clone(),
+            guard,
+        );
         let settings = node_settings(&job, &config, options, memory, threads)?;
         let read_threads = settings.answers_at_once + settings.quick_answers_at_once;
         let restorer = Arc::new(Restorer::new(
@@ -400,7 +407,8 @@ fn build_node(
     disk: &Disk,
 ) -> Result<Node> {
     let (dataflow, wake) = (job.dataflow().clone(), runner.wake());
-    let cold_store = disk.cold_store(resident_cold_bytes(settings.memory_budget));
+    let memory = settings.memory_budget;
+    let cold_store = disk.cold_store(resident_cold_bytes(memory), limit_of(memory));
     let build = move |setup| {
         let engine = Engine::new(&dataflow, setup, wake.clone()).map_err(|it| it.to_string())?;
         engine.keep_cold_in(cold_store.clone());

@@ -27,6 +27,8 @@ pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(1);
 /// For how long input is refused for memory before what a leap has lapsed is given up. The lapse itself can take
 /// memory for 20 epochs.
 pub(crate) const SHORTAGE_ENDS_LEAP_AFTER: Duration = Duration::from_secs(30);
+/// A shortage is over once no batch has been refused for so long. A producer tries the other nodes in between.
+pub(crate) const END_OF_A_SHORTAGE: Duration = Duration::from_secs(10);
 /// How long a body may keep the node waiting before others can evict it. It is well under
 /// [`QUEUE_TIMEOUT`], so that a reply that queues behind slow readers outlasts their grace.
 pub(crate) const EVICTION_GRACE: Duration = Duration::from_secs(1);
@@ -117,6 +119,12 @@ pub(crate) const STALLS_REMEMBERED: Duration = Duration::from_secs(2);
 pub(crate) const STUCK_AFTER_OVERFLOW: Duration = Duration::from_secs(5);
 /// How often memory is measured. A load can add to it far faster.
 pub(crate) const MEASURE_MEMORY_EVERY: Duration = Duration::from_millis(100);
+/// How old a measurement may be on which a worker begins a step. One takes a few microseconds.
+pub(crate) const SIZE_HOLDS_FOR: Duration = Duration::from_millis(1);
+/// How often work that is held for want of memory looks again, and for how long it waits for the process to shrink.
+/// Every thread gives back its free memory within about a second.
+pub(crate) const HELD_NAP: Duration = Duration::from_millis(5);
+pub(crate) const HELD_FOR_MEMORY: Duration = Duration::from_secs(3);
 /// Saturation is averaged over about this long, so that one epoch's burst does not count.
 pub(crate) const SATURATION_MEMORY: Duration = Duration::from_secs(5);
 /// How soon damage to the log's file is found if no probe asks. The file is small beside the fragments.
@@ -135,6 +143,8 @@ pub(crate) const RETRY_READS_FOR: Duration = Duration::from_secs(5);
 /// How often the file of cold state is shortened, and a write to it that has failed is tried again. Each try goes
 /// through all the pieces that wait.
 pub(crate) const COLD_UPKEEP_EVERY: Duration = Duration::from_secs(5);
+/// How soon it tries again to write the pieces that wait. A restore fills the memory within a second.
+pub(crate) const COLD_RETRY_EVERY: Duration = Duration::from_millis(20);
 
 /// The pause between two of those tries.
 pub(crate) const RETRY_READS_EVERY: Duration = Duration::from_millis(100);

@@ -87,6 +87,7 @@ impl Task {
     pub fn run(self) -> TaskDone {
         TaskDone(match self.0 {
             Work::Ledger(task) => Outcome::Ledger(task.run()),
+            Work::Restore { handle, .. } if handle.engine.failure().is_some() => Outcome::Ended,
             Work::Restore { handle, worker, chunk, bytes } => or_fail(&handle.engine, || {
                 restore(&handle, worker, chunk, &bytes)
                     .map(|()| Outcome::Restored { generation: handle.generation, worker, chunk })
@@ -154,6 +155,11 @@ impl Task {
     /// Whether it answers a reader. Such tasks may be long, and should keep no other waiting.
     pub fn is_read(&self) -> bool {
         matches!(self.0, Work::Answer { .. })
+    }
+
+    /// The engine that it loads state into, if any. It does nothing once that has failed.
+    pub fn restored_engine(&self) -> Option<&Engine> {
+        if let Work::Restore { handle, .. } = &self.0 { Some(&handle.engine) } else { None }
     }
 
     /// Whether it runs the job's code on its state. That may never give its thread back, so the

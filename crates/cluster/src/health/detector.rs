@@ -387,6 +387,7 @@ impl FailureDetector {
             replicas: (0..wanted.max(cx.places_in_use())).map(running).collect(),
             mixed,
             most_members: most_members(cx.voters(), &cx.config) as usize,
+            fewest_that_hold: cx.memory.fewest_that_hold() as usize,
         }
     }
 

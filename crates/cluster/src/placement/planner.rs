@@ -94,6 +94,8 @@ pub(crate) struct Survey {
     pub replicas: Vec<Running>,
     /// The most members that each of several replicas has.
     pub most_members: usize,
+    /// The fewest nodes whose memory holds the state. Input keeps that within a home, but a home can shrink.
+    pub fewest_that_hold: usize,
     /// Present while nodes or generations of two builds are there.
     pub mixed: Option<Mixed>,
 }
@@ -605,7 +607,7 @@ impl Survey {
         homes
     }
 
-    /// Each replica on its own home, if at least one has three quarters of it. A single replica on all
+    /// Each replica on its own home, if at least one has three quarters of it and room for the state. A single replica on all
     /// nodes is split up again only when all of them have.
     fn homes(&self, trusted: &[NodeId], suppressed: &[NodeId]) -> Option<Vec<BTreeSet<NodeId>>> {
         let (replicas, home_of_each) = (self.wanted, self.home_of_each());
@@ -624,7 +626,12 @@ impl Survey {
                 home.extend((home.len() < fewest).then_some(node));
             }
         }
-        homes.iter_mut().filter(|home| home.len() < fewest).for_each(BTreeSet::clear);
+        for (home, running) in homes.iter_mut().zip(&self.replicas) {
+            let is_as_roomy_as_now = (1..=home.len()).contains(&running.members.len());
+            if home.len() < fewest || home.len() < self.fewest_that_hold && !is_as_roomy_as_now {
+                home.clear();
+            }
+        }
         let needed = if self.is_merged() { replicas } else { 1 };
         let viable = homes.iter().filter(|home| !home.is_empty()).count();
         (replicas > 1 && viable >= needed).then_some(homes)

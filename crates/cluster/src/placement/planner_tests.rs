@@ -37,6 +37,7 @@ fn settled_on(nodes: usize, replicas: usize, most_members: usize) -> Survey {
         has_long_replay: false,
         has_unreadable: false,
         most_members,
+        fewest_that_hold: 1,
         mixed: None,
         wanted: replicas,
         replicas: vec![Running::default(); replicas],
@@ -538,6 +539,18 @@ fn a_replacement_joins_the_replica_of_its_zone_whatever_its_id() {
     survey.nodes.push(survey.nodes[2].clone());
     survey.nodes[2].is_voter = false;
     assert_eq!(settle(&mut survey), [(2, vec![5, 6])]);
+}
+
+#[test]
+fn no_replica_starts_on_fewer_nodes_than_hold_the_state_and_none_is_stopped_for_that() {
+    let mut survey = Survey { fewest_that_hold: 3, ..told_zones(&[0, 0, 1, 1, 2, 2], 3) };
+    assert_eq!(settle(&mut survey), []);
+    set(&mut survey, &[5], Presence::Gone);
+    (survey.nodes[5].is_voter, survey.fewest_that_hold) = (false, 2);
+    settle(&mut survey);
+    assert_eq!(members_of(&survey), [[0, 1], [2, 3]]);
+    survey.fewest_that_hold = 1;
+    assert!(matches!(&settle(&mut survey)[..], [(_, alone)] if *alone == [4]));
 }
 
 #[test]

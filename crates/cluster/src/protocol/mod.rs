@@ -25,8 +25,9 @@ pub(crate) use self::loss::{LinkLoss, Loss};
 pub use self::message::{ArrivingAnswer, Message};
 pub(crate) use self::message::{Body, Bundle, Completed, Content, Detour, Envelope, Wire};
 pub(crate) use self::question::{Answer, Notice, NoticeKind, Question, QuestionId};
-pub(crate) use self::refusal::limit_of;
-pub use self::refusal::{Backpressure, MemoryStatus, Shortage, WrongBuild};
+pub use self::refusal::{
+    Backpressure, MemoryStatus, Shortage, WrongBuild, ceiling_of, limit_of, out_of_memory,
+};
 pub use self::request::{Ask, Failure, Reply};
 pub(crate) use self::sections::{HeartbeatSections, ReplySections};
 pub(crate) use self::signals::{Signals, Symptom};

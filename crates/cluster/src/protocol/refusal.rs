@@ -8,6 +8,8 @@ use tidewater_ledger::{Build, NodeId};
 /// The part of the budget that a node's forecast may reach. The rest is for the forecast's errors, and for
 /// saving a checkpoint, which has added 28% to the main job.
 const LIMIT_PERCENT: u64 = 75;
+/// The part at which a node's workers are held. The rest is for the steps that they have begun.
+const CEILING_PERCENT: u64 = 95;
 
 /// Why the cluster is taking no input for now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -94,8 +96,23 @@ impl MemoryStatus {
     }
 }
 
-pub(crate) fn limit_of(budget: u64) -> u64 {
+/// The [limit](MemoryStatus::limit) of a node with that budget.
+pub fn limit_of(budget: u64) -> u64 {
     budget / 100 * LIMIT_PERCENT
+}
+
+/// The size from which a driver lets the job take no more. If that lasts, it fails the engine as [`out_of_memory`].
+pub fn ceiling_of(budget: u64) -> u64 {
+    budget / 100 * CEILING_PERCENT
+}
+
+/// The message of such a failure.
+pub fn out_of_memory(node: NodeId, budget: u64) -> String {
+    format!(
+        "it was about to take more than node {node}'s {} MiB of memory, so raise the nodes' --memory, \
+         bring back any dead nodes or make room on any full disk, unless the job is at fault",
+        budget >> 20
+    )
 }
 
 /// The job may come to need more memory than a node can give it.

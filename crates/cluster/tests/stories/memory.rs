@@ -92,19 +92,15 @@ fn the_job_is_told_while_its_workers_are_over_the_limit() {
 }
 
 #[test]
-fn a_job_that_outgrows_its_forecast_halts_within_the_budget_and_can_be_resumed() {
+fn a_job_that_runs_out_of_memory_twice_halts_and_can_be_resumed() {
     let mut world = World::new(1, budget);
     let earlier = grow_to(&mut world, 10);
     let epoch = world.send_rows(0);
-    let (mut generations, mut mebibytes) = (world.generations.len(), 10);
-    while world.node(0).status().builds.failure.is_none() {
-        let is_afresh = std::mem::replace(&mut generations, world.generations.len()) < generations;
-        mebibytes = if is_afresh { 10 } else { mebibytes + 1 };
-        world.worker_bytes = mebibytes * MIB / 10;
-        world.run_for(STEP);
-        assert!(world.node(0).status().memory.used <= 1000 * MIB, "the node would be killed");
+    for _ in 0..2 {
+        assert_eq!(world.node(0).status().builds.failure, None);
+        world.run_out_of_memory(0);
+        world.run_for(seconds(5));
     }
-    world.worker_bytes = 10 * MIB;
     let failure = world.node(0).status().builds.failure.unwrap();
     assert!(failure.message.contains("raise the nodes' --memory"), "{failure}");
     look_up(&mut world, 0, earlier);
@@ -112,6 +108,51 @@ fn a_job_that_outgrows_its_forecast_halts_within_the_budget_and_can_be_resumed()
     world.request(0, |node, now| node.change_build(None, now)).unwrap();
     world.close(0, epoch);
     look_up(&mut world, 0, epoch);
+}
+
+#[test]
+fn a_replica_that_keeps_running_out_of_memory_does_not_halt_another() {
+    let mut world = World::new(4, |config| (config.memory_budget, config.replicas) = (1 << 30, 2));
+    world.finish_epochs(0, 5);
+    for _ in 0..2000 {
+        world.run_out_of_memory(1);
+        world.run_for(STEP);
+    }
+    assert!(world.generations.len() > 3 && world.node(0).status().builds.failure.is_none());
+    world.finish_epochs(0, 2);
+}
+
+#[test]
+fn cold_state_counts_as_memory_where_the_disk_would_have_no_room_for_it() {
+    let mut world = World::new(5, budget);
+    grow_to(&mut world, 100);
+    // Node 0 would have four workers in place of two, and so 300 MiB more of it.
+    for (room, is_short) in [(400, false), (250, false), (10, true), (400, false)] {
+        world.leave_room(0, room << 20);
+        world.run_for(seconds(1));
+        world.act(0, |node, _| node.set_cold_bytes(300 * MIB));
+        world.run_for(seconds(3));
+        assert_eq!(shortage(&world, 1).is_some(), is_short, "with {room} MiB");
+        assert_eq!(world.node(0).disk_kept_from_cold_state().is_some(), is_short);
+    }
+}
+
+#[test]
+fn a_dead_node_is_removed_only_once_every_replica_would_fit_without_it() {
+    let mut world = World::new(4, |config| (config.memory_budget, config.replicas) = (1 << 30, 2));
+    grow_to(&mut world, 110);
+    world.kill(3);
+    world.run_for(seconds(10));
+    let remove = |world: &mut World| {
+        let change = Resize { add: Vec::new(), remove: vec![NodeId(3)] };
+        world.request(0, |node, now| node.resize(change, now))
+    };
+    let refusal = remove(&mut world).unwrap_err().to_string();
+    assert!(refusal.contains("with so many replicas"), "{refusal}");
+    let change = ledger::Rearrange { zones: Vec::new(), replicas: Some(1) };
+    world.request(0, |node, now| node.rearrange(change, now)).unwrap();
+    remove(&mut world).unwrap();
+    world.finish_epochs(0, 2);
 }
 
 #[test]

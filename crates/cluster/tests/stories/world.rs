@@ -500,6 +500,12 @@ impl World {
         self.machines[node as usize].node.as_mut().unwrap().set_stolen_time(percent);
     }
 
+    /// Fails the node's engine, as a driver does that finds no room for its workers.
+    pub fn run_out_of_memory(&mut self, node: u32) {
+        let message = out_of_memory(NodeId(node), self.node(node).status().memory.budget);
+        self.machines[node as usize].handle.iter().for_each(|it| it.engine.fail(message.clone()));
+    }
+
     pub fn node(&self, node: u32) -> &Node {
         self.machines[node as usize].node.as_ref().expect("the node is running")
     }

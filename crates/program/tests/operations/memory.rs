@@ -10,6 +10,7 @@ use crate::program::{Running, Site, status, wait_until};
 
 const BUDGET_MIB: u64 = 384;
 const ROWS_PER_BATCH: u64 = 20_000;
+const BATCHES_BEYOND_THE_BUDGET: u64 = 125;
 
 fn node(site: &Site, id: u16, budget_mib: u64) -> Running {
     let flags = format!("--data data-{id} --threads 2 --memory {budget_mib}MiB");
@@ -104,6 +105,36 @@ fn a_tiny_node_closes_and_replays_several_large_batches_well_within_its_budget()
         site.wait_until_ready(0);
         finish(restarted);
     }
+}
+
+/// No forecast allows for a budget that is lowered after the input was taken.
+#[test]
+#[cfg_attr(not(target_os = "linux"), ignore = "it reads the node's peak from /proc")]
+fn a_job_that_does_not_fit_halts_within_the_budget_and_is_resumed_with_more() {
+    let site = Site::new();
+    site.run("init c --nodes 1 --workers 4 --port PORT --epoch-every manual");
+    let roomy = node(&site, 0, 16 * BUDGET_MIB);
+    site.wait_until_ready(0);
+    for sequence in 0..BATCHES_BEYOND_THE_BUDGET {
+        wait_until("input is taken", || send(&site, sequence).status() == 200);
+    }
+    drop(roomy);
+
+    let small = node(&site, 0, BUDGET_MIB);
+    wait_until("the close", || status(site.request(0, Method::POST, "/v1/epochs/0/close")) == 200);
+    wait_until("the job halts, and says why", || {
+        assert_within_budget(&small);
+        get(&site, "/v1/status").contains("about to take more than node 0's 384 MiB")
+    });
+    assert_within_budget(&small);
+    drop(small);
+
+    let _roomy = node(&site, 0, 16 * BUDGET_MIB);
+    wait_until("the node serves", || status(site.request(0, Method::GET, "/servingz")) == 200);
+    site.run("resume c");
+    let last = 2 * BATCHES_BEYOND_THE_BUDGET * ROWS_PER_BATCH - 1;
+    let look_up = || get(&site, &format!("/v1/accounts/{last}?epoch=0"));
+    wait_until("the last row is seen", || look_up().contains(r#""size":2"#));
 }
 
 /// Whether all of them then fit depends on how large the process happens to be.

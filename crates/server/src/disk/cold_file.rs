@@ -3,12 +3,16 @@
 //! It has no name and is never synced, since it ends with the process. The newest pieces stay in memory, and one
 //! thread moves the others, so no worker waits for a write. A piece that cannot be written stays in memory. One
 //! that does not read back as it was written stops the node, whose workers are then restored from the checkpoint.
+//!
+//! The file leaves much of the disk free, but only while memory can do without it. The state may be far larger than
+//! the memory, and each start must move it out again, however full the disk has become.
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender};
 use std::sync::{Arc, OnceLock, Weak};
 use std::time::Instant;
@@ -19,9 +23,9 @@ use tidewater_dataflow::{ColdStore, Piece, StoredPiece};
 
 use super::extents::Extents;
 use crate::durable::private;
-use crate::os::Priority;
+use crate::os::{self, Priority};
 use crate::threads;
-use crate::timings::{COLD_UPKEEP_EVERY, RETRY_READS_FOR};
+use crate::timings::{COLD_RETRY_EVERY, COLD_UPKEEP_EVERY, RETRY_READS_FOR};
 
 /// What the file is called for the moment in which it is made.
 const NAME: &str = "cold";
@@ -29,7 +33,8 @@ const NAME: &str = "cold";
 const SHORTEST_BYTES: usize = 256;
 /// Places are multiples of this.
 const SECTOR_BYTES: u64 = 512;
-/// Input and checkpoints come first. So the file leaves so much of the disk free, and so many times its own size.
+/// Input and checkpoints come first. So the file leaves so much of the disk free, and so many times its own size,
+/// unless memory is short.
 const LEAST_FREE_BYTES: u64 = 1 << 30;
 const FREE_TIMES_ITS_SIZE: u64 = 3;
 /// The file grows by so much at most before the disk's room is checked again.
@@ -40,7 +45,15 @@ type Offer = (Weak<Piece>, usize);
 /// Its thread ends once it is dropped.
 pub(crate) struct ColdFile(Sender<Offer>);
 
+/// What the file and the node tell each other.
+#[derive(Default)]
+pub(crate) struct ColdUse {
+    moved_bytes: AtomicU64,
+    least_free: Mutex<Option<u64>>,
+}
+
 struct Shared {
+    usage: Arc<ColdUse>,
     /// It is made when it is first needed.
     file: OnceLock<File>,
     extents: Mutex<Extents>,
@@ -61,19 +74,35 @@ struct Mover<F> {
     /// The pieces in memory, oldest first, and the sum of their lengths.
     resident: (VecDeque<Offer>, usize),
     most_resident_bytes: usize,
+    /// While the process is larger than this, the file may have all of the disk's room.
+    memory_limit: u64,
     /// How long the file may grow without another look at the disk.
     allowed_length: u64,
     has_failed: bool,
+    has_warned: bool,
+}
+
+impl ColdUse {
+    /// What the pieces take in the file.
+    pub(crate) fn moved_bytes(&self) -> u64 {
+        self.moved_bytes.load(Relaxed)
+    }
+
+    /// Lets the file have all but so many bytes of the disk's room, for as long as memory is nearly full.
+    pub(crate) fn set_least_free(&self, bytes: Option<u64>) {
+        *self.least_free.lock() = bytes;
+    }
 }
 
 impl ColdFile {
     /// The newest pieces stay in memory, up to so many bytes. `free_bytes` tells the disk's room.
     pub(super) fn spawn(
-        folder: PathBuf,
-        most_resident_bytes: usize,
+        (folder, usage): (PathBuf, Arc<ColdUse>),
+        (most_resident_bytes, memory_limit): (usize, u64),
         free_bytes: impl Fn() -> u64 + Send + 'static,
     ) -> ColdFile {
-        let mover = Mover::new(folder, most_resident_bytes, free_bytes, stop_the_node);
+        let mover = Mover::new((folder, usage), most_resident_bytes, free_bytes, stop_the_node);
+        let mover = Mover { memory_limit, ..mover };
         let (offer, offers) = mpsc::channel();
         threads::spawn("disk-cold", Priority::Normal, move || mover.run(&offers));
         ColdFile(offer)
@@ -99,7 +128,7 @@ impl ColdStore for ColdFile {
 
 impl<F: Fn() -> u64> Mover<F> {
     fn new(
-        folder: PathBuf,
+        (folder, usage): (PathBuf, Arc<ColdUse>),
         most_resident_bytes: usize,
         free_bytes: F,
         on_damage: fn(io::Error) -> !,
@@ -107,22 +136,29 @@ impl<F: Fn() -> u64> Mover<F> {
         let (file, extents, resident) = Default::default();
         Mover {
             folder,
-            shared: Arc::new(Shared { file, extents, on_damage }),
+            shared: Arc::new(Shared { usage, file, extents, on_damage }),
             free_bytes,
             resident,
             most_resident_bytes,
+            memory_limit: u64::MAX,
             allowed_length: 0,
             has_failed: false,
+            has_warned: false,
         }
     }
 
     fn run(mut self, offers: &Receiver<Offer>) {
-        let mut upkeep_at = Instant::now() + COLD_UPKEEP_EVERY;
+        let (mut upkeep_at, mut retry_at) = (Instant::now() + COLD_UPKEEP_EVERY, Instant::now());
         loop {
-            match offers.recv_timeout(COLD_UPKEEP_EVERY) {
+            let wait = if self.has_failed { COLD_RETRY_EVERY } else { COLD_UPKEEP_EVERY };
+            match offers.recv_timeout(wait) {
                 Ok(offer) => self.take(offer),
                 Err(RecvTimeoutError::Timeout) => {}
                 Err(RecvTimeoutError::Disconnected) => return,
+            }
+            if self.has_failed && Instant::now() >= retry_at {
+                self.try_to_move();
+                retry_at = Instant::now() + COLD_RETRY_EVERY;
             }
             if Instant::now() >= upkeep_at {
                 self.upkeep();
@@ -135,13 +171,19 @@ impl<F: Fn() -> u64> Mover<F> {
         self.resident.1 += offer.1;
         self.resident.0.push_back(offer);
         if !self.has_failed {
-            self.has_failed = (self.move_the_oldest())
-                .inspect_err(|error| tracing::warn!("cold state stays in memory: {error}"))
-                .is_err();
+            self.try_to_move();
         }
     }
 
-    /// Gives back the room at the file's end, and tries again if a write has failed.
+    fn try_to_move(&mut self) {
+        let error = self.move_the_oldest().err();
+        self.has_failed = error.is_some();
+        if let Some(error) = error.filter(|_| !std::mem::replace(&mut self.has_warned, true)) {
+            tracing::warn!("cold state stays in memory: {error}");
+        }
+    }
+
+    /// Gives back the room at the file's end, and forgets the waiting pieces that have gone.
     fn upkeep(&mut self) {
         // Only this thread takes places, so nothing is written beyond that meanwhile.
         let needed = self.shared.extents.lock().file_length();
@@ -152,8 +194,8 @@ impl<F: Fn() -> u64> Mover<F> {
         if self.has_failed {
             self.resident.0.retain(|it| it.0.strong_count() > 0);
             self.resident.1 = self.resident.0.iter().map(|it| it.1).sum();
-            self.has_failed = self.move_the_oldest().is_err();
         }
+        self.has_warned &= self.has_failed;
     }
 
     fn move_the_oldest(&mut self) -> io::Result<()> {
@@ -169,17 +211,26 @@ impl<F: Fn() -> u64> Mover<F> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<Arc<dyn StoredPiece>> {
         let (shared, length) = (self.shared.clone(), bytes.len());
         let start = shared.extents.lock().take(room_for(length));
+        shared.usage.moved_bytes.fetch_add(room_for(length), Relaxed);
         // If anything fails from here on, dropping this frees the place.
         let stored = Stored { shared, start, length, checksum: crc32fast::hash(bytes) };
         if start + room_for(length) > self.allowed_length {
             let wanted = start + room_for(length) + GROWTH_STEP_BYTES;
-            if (self.free_bytes)() < LEAST_FREE_BYTES.max(FREE_TIMES_ITS_SIZE * wanted) {
+            if (self.free_bytes)() < self.least_free(wanted) {
                 return Err(io::Error::other("the disk has too little room to spare"));
             }
             self.allowed_length = wanted;
         }
         self.file()?.write_all_at(bytes, start)?;
         Ok(Arc::new(stored))
+    }
+
+    /// The room that the disk must have for the file to grow by a step, to that `length`.
+    fn least_free(&self, length: u64) -> u64 {
+        let usual = LEAST_FREE_BYTES.max(FREE_TIMES_ITS_SIZE * length);
+        let is_over_limit = os::resident_bytes() > self.memory_limit;
+        let if_short = if is_over_limit { Some(0) } else { *self.shared.usage.least_free.lock() };
+        if_short.map_or(usual, |kept| usual.min(kept + GROWTH_STEP_BYTES))
     }
 
     fn file(&self) -> io::Result<&File> {
@@ -213,14 +264,13 @@ impl StoredPiece for Stored {
 
 impl Drop for Stored {
     fn drop(&mut self) {
+        self.shared.usage.moved_bytes.fetch_sub(room_for(self.length), Relaxed);
         self.shared.extents.lock().free(self.start..self.start + room_for(self.length));
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-
     use tidewater_dataflow::{Cold, ColdStorage};
 
     use super::*;
@@ -241,9 +291,10 @@ mod tests {
             let ((offer, offers), free) = (mpsc::channel(), Arc::new(AtomicU64::new(u64::MAX)));
             let (seen, folder) = (free.clone(), tempfile::tempdir().unwrap());
             let free_bytes: Box<dyn Fn() -> u64> = Box::new(move || seen.load(Relaxed));
-            let mover = Mover::new(folder.path().into(), 2 * PIECE, free_bytes, |it| {
-                panic!("stopped: {it}")
-            });
+            let mover =
+                Mover::new((folder.path().into(), Arc::default()), 2 * PIECE, free_bytes, |it| {
+                    panic!("stopped: {it}")
+                });
             Rig {
                 mover,
                 storage: ColdStorage::new(Arc::new(ColdFile(offer))),
@@ -282,11 +333,26 @@ mod tests {
         let mut rig = Rig::new();
         rig.free.store(LEAST_FREE_BYTES - 1, Relaxed);
         let all = rig.put(5);
-        rig.mover.upkeep();
+        rig.mover.try_to_move();
         assert_eq!(resident(&all), 5);
         rig.free.store(LEAST_FREE_BYTES, Relaxed);
-        rig.mover.upkeep();
+        rig.mover.try_to_move();
         assert_eq!(resident(&all), 2);
+    }
+
+    #[test]
+    fn a_tight_disk_takes_the_pieces_that_memory_has_no_room_for() {
+        for (least_free, memory_limit, left) in
+            [(Some(10 << 20), u64::MAX, 2), (Some(90 << 20), u64::MAX, 5), (Some(90 << 20), 0, 2)]
+        {
+            let mut rig = Rig::new();
+            rig.free.store(100 << 20, Relaxed);
+            rig.mover.shared.usage.set_least_free(least_free);
+            rig.mover.memory_limit = memory_limit;
+            let all = rig.put(5);
+            assert_eq!(resident(&all), left);
+            assert_eq!(rig.mover.shared.usage.moved_bytes(), ((5 - left) * PIECE) as u64);
+        }
     }
 
     #[test]

@@ -11,10 +11,12 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_cluster::ceiling_of;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::capacity::{Capacity, Holder, Lease};
+use crate::os;
 use crate::problem::{Code, Problem};
 use crate::timings::{EVICTION_GRACE, QUEUE_TIMEOUT};
 
@@ -56,6 +58,8 @@ impl Share {
 pub(crate) struct Limits {
     /// What the connections that have shown a token may take.
     pub(crate) connection_bytes: usize,
+    /// No long read begins while the process is as large as this.
+    ceiling: u64,
     upload_bytes: Capacity,
     question_bytes: Capacity,
     reply_bytes: Capacity,
@@ -77,6 +81,7 @@ impl Limits {
     pub(crate) fn within(budget: u64) -> Limits {
         Limits {
             connection_bytes: CONNECTION_BYTES.of(budget),
+            ceiling: ceiling_of(budget),
             upload_bytes: Capacity::new(UPLOAD_BYTES.of(budget), EVICTION_GRACE),
             question_bytes: Capacity::new(QUESTION_BYTES.of(budget), EVICTION_GRACE),
             reply_bytes: Capacity::new(REPLY_BYTES.of(budget), EVICTION_GRACE),
@@ -121,7 +126,12 @@ impl Limits {
         queue_for(&self.reply_bytes, holder, bytes.min(self.largest_reply), "replies").await
     }
 
-    /// The same for a caller that holds no turn.
+    /// Makes such a `lease` one for a reply of so many `bytes`, if there is room at once.
+    pub(crate) fn refit_download(&self, lease: &Lease, bytes: usize) -> bool {
+        lease.resize(bytes.min(self.largest_reply))
+    }
+
+    /// Room for a whole reply, for a caller that holds no turn.
     pub(crate) async fn finished(&self, holder: &Holder, bytes: usize) -> Result<Lease, Problem> {
         if let Some(lease) = self.reply_bytes.take(holder, bytes.min(self.largest_reply)) {
             return Ok(lease);
@@ -147,6 +157,7 @@ impl Limits {
 
     /// The right to send a reply that is too long to hold whole.
     pub(crate) async fn stream(&self, holder: &Holder) -> Result<Lease, Problem> {
+        self.check_memory()?;
         queue_for(&self.streams, holder, 1, "long replies").await
     }
 
@@ -157,20 +168,29 @@ impl Limits {
 
     /// A turn at gathering a feed, up to the start of its reply.
     pub(crate) async fn feed(&self) -> Result<OwnedSemaphorePermit, Problem> {
+        self.check_memory()?;
         turn(&self.feeds, "requests for the feed").await
     }
 
     /// A turn at gathering one of a job's own events.
     pub(crate) async fn event(&self) -> Result<OwnedSemaphorePermit, Problem> {
+        self.check_memory()?;
         turn(&self.events, "events").await
     }
 
     pub(crate) async fn long_read(&self) -> Result<OwnedSemaphorePermit, Problem> {
+        self.check_memory()?;
         turn(&self.long_reads, "searches").await
     }
 
     pub(crate) async fn ask(&self) -> Result<OwnedSemaphorePermit, Problem> {
         turn(&self.asks, "look-ups").await
+    }
+
+    fn check_memory(&self) -> Result<(), Problem> {
+        let detail = "this node's memory is full; try again, or try another";
+        let has_room = os::resident_bytes() < self.ceiling;
+        has_room.then_some(()).ok_or_else(|| Problem::new(Code::Overloaded, detail))
     }
 }
 

@@ -2,14 +2,37 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use anyhow::{Context, Result};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 use super::counters::Counters;
 use crate::config::{Config, NodeAddresses};
+use crate::timings::SIZE_HOLDS_FOR;
 
 static STATUS: Counters = Counters::at("/proc/self/status");
+
+/// The process's resident size within the last moment, or 0 if the system does not tell. It is quick enough to ask
+/// before every step of a worker.
+pub(crate) fn resident_bytes() -> u64 {
+    static START: LazyLock<Instant> = LazyLock::new(Instant::now);
+    static DUE_AT_MICROS: AtomicU64 = AtomicU64::new(0);
+    static BYTES: AtomicU64 = AtomicU64::new(0);
+    let now = START.elapsed();
+    if now.as_micros() as u64 >= DUE_AT_MICROS.load(Relaxed) {
+        BYTES.store(STATUS.read().and_then(|it| size_in(&it, "VmRSS:")).unwrap_or(0), Relaxed);
+        DUE_AT_MICROS.store((now + SIZE_HOLDS_FOR).as_micros() as u64, Relaxed);
+    }
+    BYTES.load(Relaxed)
+}
+
+fn size_in(status: &str, name: &str) -> Option<u64> {
+    let kibibytes = status.lines().find_map(|it| it.strip_prefix(name)?.strip_suffix("kB"))?;
+    kibibytes.trim().parse().ok().map(|it: u64| it << 10)
+}
 
 /// Asks the operating system about this process.
 pub(crate) struct MemoryGauge {
@@ -33,10 +56,7 @@ impl MemoryGauge {
     pub(crate) fn used(&mut self) -> Option<Used> {
         // The control thread asks, and `sysinfo` would open five files each time.
         let status = STATUS.read().unwrap_or_default();
-        let field = |name: &str| {
-            let kibibytes = status.lines().find_map(|it| it.strip_prefix(name)?.strip_suffix("kB"));
-            kibibytes.and_then(|it| it.trim().parse().ok()).map(|it: u64| it << 10)
-        };
+        let field = |name| size_in(&status, name);
         let whole = field("VmRSS:");
         let program = whole.zip(field("RssAnon:")).map_or(0, |it| it.0.saturating_sub(it.1));
         let bytes = whole.or_else(|| self.refresh(self.process).map(sysinfo::Process::memory));
@@ -138,6 +158,8 @@ mod tests {
         let held = std::hint::black_box(vec![1u8; 64 << 20]);
         let Used { bytes, program } = gauge.used().unwrap();
         let used = bytes - program;
+        std::thread::sleep(SIZE_HOLDS_FOR);
+        assert!(resident_bytes() >= held.len() as u64);
         let budget = gauge.default_budget(&config, &config.nodes[0]);
         assert!(held.len() as u64 <= used && used < budget && budget < u64::MAX, "{used} {budget}");
     }
