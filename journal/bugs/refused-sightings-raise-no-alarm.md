@@ -1,12 +1,15 @@
 # Refused sightings raise no alarm while links are taken
 
-**Open.**
+**Fixed.** A spare still refuses all input meanwhile, since it cannot tell a batch's price.
 
 **How it showed.** An independent test of the reserves had all 39 batches of sightings refused for memory, while small
 batches of links were taken. `tidewater_short_of_memory` was 1 in only 5 of 83 samples, so no alert paged.
 
-**Cause.** Any batch that fits clears the shortage that `Node::refusal` reports.
+**Cause.** Any batch that fits cleared the shortage that `Node::refusal` reports.
 
-**Not tried.** It could also report `LastShortage::lasting`. But `load` acts on `refusing_input`, so that needs care.
+**Fix.** It also reports a batch that has kept being refused for 10 s, until that fits or is given up. The gauge is now
+1 in 65 of 75 samples, which is all but the first 10 s. `load` closes an epoch on such a report only while its own batch
+waits.
 
-**Test.** `reproductions/open/refused_sightings_raise_no_alarm.py`.
+**Tests.** `a_batch_that_keeps_being_refused_is_reported_though_others_fit`, and
+[a script](../../reproductions/fixed/refused_sightings_raise_no_alarm.py).

@@ -273,7 +273,7 @@ pub(crate) fn reserve(
     // Its price holds only if no other such batch commits first.
     let needs_a_turn = cx.config.reworking_inputs.contains(&batch.input) && !cx.may_take_any_row();
     let room = match needs_a_turn {
-        true if cx.memory.is_offer_dear(cx.fewest_nodes()) => room.alone(state.turns_taken()),
+        true if cx.memory.is_offer_dear(cx.fewest_holders()) => room.alone(state.turns_taken()),
         true => room.in_turn(state.turns_taken()),
         false => room,
     };

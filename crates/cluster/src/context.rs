@@ -124,12 +124,15 @@ impl Context {
         let mut horizons = Horizons::new(|it| {
             state.announcements().horizon_before(unannounced, it.promised_epochs())
         });
-        horizons.wanted = kept_from.map(|oldest| (oldest, self.history.of(bytes) / workers));
+        let on_disks = self.history.most_on_disks.unwrap_or(u64::MAX);
+        let counted = self.history.of(bytes).min(on_disks);
+        horizons.wanted = kept_from.map(|oldest| (oldest, counted / workers));
         let spans = self.holds.span(self.now).into_iter().chain(state.held());
         let held = spans.reduce(|one, other| (one.0.min(other.0), one.1.max(other.1)));
         horizons.held = held.map(|it| (it, bytes.saturating_add(tenth) / workers));
         horizons.last_resort = self.history.last_resort(tenth / workers);
-        horizons.most_saved = Some(bytes.max(tenth.saturating_mul(UNCOUNTED_TENTHS)) / workers);
+        let uncounted = bytes.max(tenth.saturating_mul(UNCOUNTED_TENTHS)).min(on_disks);
+        horizons.most_saved = Some(uncounted / workers);
         horizons
     }
 
@@ -157,13 +160,19 @@ impl Context {
         fewest_members(voters, &self.config)
     }
 
+    /// The same, or those of a replica that still runs on fewer. Its workers move only some time after a change.
+    pub fn fewest_holders(&self) -> u32 {
+        let running = self.generations_and_shadows().map(|it| it.members.len() as u32);
+        running.fold(self.fewest_nodes(), u32::min)
+    }
+
     /// As this node tells it to others, and so without a mere guess.
     pub fn memory_status(&self) -> MemoryStatus {
         self.memory.status(self.memory.knows().then(|| self.forecast().strict()))
     }
 
     pub fn forecast(&self) -> Forecast {
-        self.memory.forecast(self.state(), self.fewest_nodes())
+        self.memory.forecast(self.state(), self.fewest_holders())
     }
 
     /// The node with the smallest budget, and that budget, given the leader's `news`.
@@ -195,7 +204,7 @@ impl Context {
     /// Whether no row can need more memory than there is, unless its size shows that.
     pub fn may_take_any_row(&self) -> bool {
         self.config.reworking_inputs.is_empty()
-            || self.memory.has_room_for_any_rework(self.state(), self.fewest_nodes())
+            || self.memory.has_room_for_any_rework(self.state(), self.fewest_holders())
     }
 
     pub fn position(&self) -> Position {

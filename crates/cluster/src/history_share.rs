@@ -2,6 +2,8 @@
 //!
 //! The share halves after each epoch in which memory was nearly full, and doubles after each other one. So a
 //! passing shortage costs only some of the history. The promised epochs are kept whatever the share is.
+//!
+//! History is in every checkpoint too, so it is also kept to a part of the room that the disks have left.
 
 use tidewater_progress::Epoch;
 
@@ -17,6 +19,8 @@ pub(crate) struct HistoryShare {
     unannounced: Epoch,
     /// Whether it has been halved since that became the first unannounced epoch.
     is_halved: bool,
+    /// The leader's news of the bytes that each kind of history may have, while the disks are tight.
+    pub most_on_disks: Option<u64>,
 }
 
 impl HistoryShare {

@@ -360,8 +360,8 @@ pub enum Objection {
     },
     /// The job might not fit in the memory of so small a replica.
     #[error(
-        "with so many replicas a node could need {} MiB of memory, and may use {}; raise --memory or \
-         add nodes first", needed >> 20, limit >> 20
+        "with so many replicas a node could need {} MiB of memory, and may use {}; raise --memory, \
+         add nodes, or run fewer replicas with `set-replicas` first", needed >> 20, limit >> 20
     )]
     TooManyReplicas {
         /// The forecast, in bytes.

@@ -78,6 +78,8 @@ pub(crate) struct Disk {
     log: Sender<LogWrite>,
     urgent: Sender<FragmentWrite>,
     bulk: Sender<FragmentWrite>,
+    /// Each writer has its own segments.
+    repairs: Sender<FragmentWrite>,
     scrub_requests: SyncSender<ScrubRequest>,
     /// After the senders, whose dropping is what ends these threads.
     _writers: Writers,
@@ -172,6 +174,7 @@ impl Disk {
             log: log_writes,
             urgent: fragment_writer("disk-urgent", Urgency::Urgent, &syncs.urgent),
             bulk: fragment_writer("disk-bulk", Urgency::Bulk, &syncs.bulk),
+            repairs: fragment_writer("disk-repair", Urgency::Bulk, &syncs.bulk),
             scrub_requests,
             _writers: Writers(writers),
             readers: ThreadPool::spawn("disk-read", READERS, Priority::Prompt),
@@ -203,11 +206,13 @@ impl Disk {
         let store = self.store.clone();
         match request {
             DiskRequest::WriteLog(changes) => self.log.send((id, changes)).expect(ALIVE),
-            DiskRequest::PutFragment { blob, bytes, urgency: Urgency::Urgent, reserve } => {
-                self.urgent.send((id, blob, bytes, reserve)).expect(ALIVE);
-            }
-            DiskRequest::PutFragment { blob, bytes, urgency: Urgency::Bulk, reserve } => {
-                self.bulk.send((id, blob, bytes, reserve)).expect(ALIVE);
+            DiskRequest::PutFragment { blob, bytes, urgency, reserve, is_repair } => {
+                let writer = match urgency {
+                    Urgency::Urgent => &self.urgent,
+                    Urgency::Bulk if is_repair => &self.repairs,
+                    Urgency::Bulk => &self.bulk,
+                };
+                writer.send((id, blob, bytes, reserve)).expect(ALIVE);
             }
             DiskRequest::GetFragment { blob, is_check: true } => {
                 self.checkers.add(move || (store.report)(id, Ok(store.fragments.check(blob))));

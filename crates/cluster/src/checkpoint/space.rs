@@ -14,6 +14,12 @@ const MIN_FREE_DISK: u64 = 1 << 20;
 /// How many increments must fit, if none of them can free an earlier one.
 const INCREMENTS_WITHOUT_IMAGES: u64 = 256;
 
+/// Each kind of history that is not promised may take this part of the room that is left. The next checkpoint needs
+/// room for both, and for more of them as it is saved.
+const HISTORY_ONE_IN: u64 = 4;
+/// But it may always take this part of the last checkpoint, since to drop that would make no room.
+const SMALL_HISTORY_ONE_IN: u64 = 16;
+
 /// The leader's picture of the voters' disks.
 pub(crate) struct DiskSpace {
     /// The free bytes of each disk that works, the least first.
@@ -131,6 +137,13 @@ impl DiskSpace {
         // So large an epoch says nothing of the next.
         let Some(bytes) = bytes.filter(|&bytes| bytes < input_worth_trimming(cx)) else { return 0 };
         (bytes as f64 * saving.div_duration_f64(announcer.idle.period().max(USUAL_PERIOD))) as u64
+    }
+
+    /// The bytes that each kind of history may have, if the disks are so tight that it could have more now.
+    pub fn room_for_history(&self, cx: &Context) -> Option<u64> {
+        let (room, saved) =
+            (self.known_room(cx)? / HISTORY_ONE_IN, cx.state().checkpoint()?.image_bytes());
+        (room < saved).then(|| room.max(saved / SMALL_HISTORY_ONE_IN).max(MIN_FREE_DISK))
     }
 
     /// The room, once a majority has said what it has.

@@ -7,10 +7,13 @@ use tidewater_ledger::{GenerationRecord, Incarnation, NodeId};
 use super::situation::Situation;
 use crate::admission;
 use crate::checkpoint::Scheduler;
-use crate::protocol::{Backpressure, Bottleneck, HeartbeatReply};
+use crate::protocol::{Backpressure, Bottleneck, HeartbeatReply, ReplySections};
 
 /// Every node gets the whole list several times a second. Any that it omits stop waiting by themselves.
 const MOST_LEFT_OUT: usize = 32;
+
+/// An earlier format has no such news.
+const ROOM_FOR_HISTORY_FORMAT: u32 = 20;
 
 /// The news that follows the `last`.
 pub(super) fn gather(
@@ -55,7 +58,11 @@ pub(super) fn gather(
         blocker: detector.blocker(cx),
         left_out: last.left_out.clone(),
         moves: last.moves.clone(),
-        sections: Default::default(),
+        sections: ReplySections {
+            room_for_history: space
+                .room_for_history(cx)
+                .filter(|_| cx.state().format() >= ROOM_FOR_HISTORY_FORMAT),
+        },
     }
 }
 

@@ -37,6 +37,7 @@ tidewater_ledger::sections! {
         // 50 to 59: checkpoints.
 
         // 60 to 69: admission.
+        61 => room_for_history: Option<u64>,
 
         // 72 to 79: tokens.
 

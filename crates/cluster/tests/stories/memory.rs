@@ -138,6 +138,36 @@ fn cold_state_counts_as_memory_where_the_disk_would_have_no_room_for_it() {
 }
 
 #[test]
+fn fewer_replicas_make_room_for_input_only_once_the_workers_have_moved() {
+    let mut world = World::new(3, |config| (config.memory_budget, config.replicas) = (1 << 30, 3));
+    grow_to(&mut world, 70);
+    assert!(shortage(&world, 0).is_some());
+    let change = ledger::Rearrange { zones: Vec::new(), replicas: Some(1) };
+    world.request(0, |node, now| node.rearrange(change, now)).unwrap();
+    while world.node(0).admission().is_err() {
+        world.run_for(STEP);
+        assert!(world.now < seconds(60));
+    }
+    assert!(world.node(0).status().generations.iter().all(|it| it.nodes.len() > 1));
+}
+
+#[test]
+fn history_is_kept_to_a_part_of_the_room_that_most_disks_have_left() {
+    let mut world = World::new(3, budget);
+    world.finish_epochs(0, 5);
+    let allowed = |world: &World| {
+        let horizons = world.node(0).horizons();
+        horizons.most_saved.max(horizons.wanted.map(|it| it.1)).unwrap()
+    };
+    let usual = allowed(&world);
+    for (node, room, is_usual) in [(0, 0, true), (1, 0, false), (1, 1 << 40, true)] {
+        world.leave_room(node, room);
+        world.run_for(seconds(5));
+        assert_eq!(allowed(&world), if is_usual { usual } else { MIB / 10 });
+    }
+}
+
+#[test]
 fn a_dead_node_is_removed_only_once_every_replica_would_fit_without_it() {
     let mut world = World::new(4, |config| (config.memory_budget, config.replicas) = (1 << 30, 2));
     grow_to(&mut world, 110);
@@ -172,6 +202,21 @@ fn a_row_whose_work_would_not_fit_is_told_of_a_budget_in_which_it_does() {
     let refusal = send_within(budget).unwrap_err().to_string();
     assert!(refusal.ends_with("raise their --memory to 2925 MiB"), "{refusal}");
     send_within(|config| config.memory_budget = 2925 * MIB).unwrap();
+}
+
+#[test]
+fn a_batch_that_keeps_being_refused_is_reported_though_others_fit() {
+    let mut world = World::new(1, budget);
+    grow_to(&mut world, 55);
+    for second in 0..15 {
+        submit(&mut world, 0, job::ballast_of(4096, 0)).unwrap_err();
+        world.finish_epochs(0, 1);
+        let is_reported = matches!(world.node(0).refusal(), Some(Backpressure::Memory(_)));
+        assert!(if is_reported { second > 3 } else { second < 12 }, "after {second} s");
+        world.run_for(seconds(1));
+    }
+    world.run_for(seconds(10));
+    assert_eq!(world.node(0).refusal(), None);
 }
 
 #[test]

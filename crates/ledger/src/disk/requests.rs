@@ -45,6 +45,9 @@ pub enum DiskRequest {
         urgency: Urgency,
         /// Room that is kept for a checkpoint. Answer [`DiskError::Full`] if there is less.
         reserve: u64,
+        /// Whether it replaces one that was lost. It then outlives what is written beside it, such as the chunks of a
+        /// checkpoint that fails, and must not keep their room from being freed.
+        is_repair: bool,
     },
     /// Read a fragment. Answer `Ok(None)` if it is absent or unreadable.
     GetFragment {

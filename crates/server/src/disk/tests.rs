@@ -50,7 +50,13 @@ fn blob(serial: u64) -> BlobId {
 }
 
 fn put(serial: u64, bytes: Vec<u8>, urgency: Urgency) -> DiskRequest {
-    DiskRequest::PutFragment { blob: blob(serial), bytes: bytes.into(), urgency, reserve: 0 }
+    DiskRequest::PutFragment {
+        blob: blob(serial),
+        bytes: bytes.into(),
+        urgency,
+        reserve: 0,
+        is_repair: false,
+    }
 }
 
 /// A folder that is not in use, with so many small fragments in one segment.
@@ -66,8 +72,13 @@ fn a_fragment_is_refused_if_the_room_kept_for_a_checkpoint_is_not_there() {
     let dir = TempDir::new().unwrap();
     let opened = open(&dir);
     let (blob, bytes, urgency) = (blob(0), Bytes::from("rows"), Urgency::Urgent);
-    let request =
-        |reserve| DiskRequest::PutFragment { blob, bytes: bytes.clone(), urgency, reserve };
+    let request = |reserve| DiskRequest::PutFragment {
+        blob,
+        bytes: bytes.clone(),
+        urgency,
+        reserve,
+        is_repair: false,
+    };
     opened.disk.submit(DiskId(0), request(u64::MAX));
     assert_eq!(opened.results.recv().unwrap(), Err(DiskError::Full));
     opened.apply(request(1 << 20));
@@ -88,13 +99,30 @@ fn on_a_tight_disk_one_live_fragment_keeps_little_else() {
 }
 
 #[test]
+fn rebuilt_fragments_keep_no_room_of_a_checkpoint_that_has_failed() {
+    let dir = TempDir::new().unwrap();
+    let opened = open(&dir);
+    for serial in 0..8 {
+        let (blob, urgency, is_repair) = (blob(serial), Urgency::Bulk, serial % 2 == 0);
+        let bytes = vec![1; if is_repair { 100 } else { 1 << 20 }].into();
+        opened.apply(DiskRequest::PutFragment { blob, bytes, urgency, reserve: 0, is_repair });
+    }
+    opened.apply(DiskRequest::DeleteFragments([1, 3, 5, 7].map(blob).into()));
+    let segments = files(&opened.disk.store.folder.fragments());
+    assert!(segments.iter().map(|it| it.metadata().unwrap().len()).sum::<u64>() < 1 << 20);
+}
+
+#[test]
 fn a_chunk_is_not_refused_for_sharing_a_sync_with_a_fragment_that_is() {
     let dir = TempDir::new().unwrap();
     let opened = open(&dir);
     for serial in 0..100 {
         let (blob, bytes, urgency) = (blob(serial), Bytes::from("rows"), Urgency::Bulk);
         let reserve = serial % 2 * u64::MAX;
-        opened.disk.submit(DiskId(0), DiskRequest::PutFragment { blob, bytes, urgency, reserve });
+        opened.disk.submit(
+            DiskId(0),
+            DiskRequest::PutFragment { blob, bytes, urgency, reserve, is_repair: false },
+        );
     }
     assert_eq!(opened.results.iter().take(100).filter(Result::is_ok).count(), 50);
 }

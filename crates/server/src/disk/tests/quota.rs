@@ -170,7 +170,13 @@ fn patrol_and_probe(opened: &Opened) {
 fn fill_and_save(opened: &Opened) -> u64 {
     let store = |serial, urgency, reserve| {
         let bytes = vec![1; 1 << 20].into();
-        let request = DiskRequest::PutFragment { blob: blob(serial), bytes, urgency, reserve };
+        let request = DiskRequest::PutFragment {
+            blob: blob(serial),
+            bytes,
+            urgency,
+            reserve,
+            is_repair: false,
+        };
         opened.disk.submit(DiskId(0), request);
         opened.results.recv().unwrap().is_ok()
     };
