@@ -13,6 +13,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 |---|---|
 | [a-misspelt-field-of-json-events-lost-links](a-misspelt-field-of-json-events-lost-links.md) | A misspelt field of JSON events loses links |
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
+| [an-emptied-cluster-stays-nearly-full](an-emptied-cluster-stays-nearly-full.md) | An emptied cluster stays nearly full |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
 | [hung-readers-hold-up-look-ups](hung-readers-hold-up-look-ups.md) | One node's hung reading threads hold up every look-up |
@@ -21,7 +22,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
 | [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
-| [refused-sightings-raise-no-alarm](refused-sightings-raise-no-alarm.md) | Refused sightings raise no alarm while links are taken |
 | [replay-is-slower-than-its-estimate](replay-is-slower-than-its-estimate.md) | Machines that are busy with packets replay for longer than is estimated |
 | [replay-with-a-straggler-is-late](replay-with-a-straggler-is-late.md) | A replay with a straggler is late |
 | [the-checker-recovers-late-on-a-starved-host](the-checker-recovers-late-on-a-starved-host.md) | The checker's clusters recover late on a starved host |
@@ -77,6 +77,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-first-load-of-many-merchants-outgrows-the-forecast](a-first-load-of-many-merchants-outgrows-the-forecast.md) | A first load of many merchants outgrew the memory forecast |
 | [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
+| [a-lapsed-key-passed-for-a-deletion](a-lapsed-key-passed-for-a-deletion.md) | A keyed link that had lapsed early could not be sent again after `set-time-back` |
 | [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
 | [a-later-row-lost-to-an-earlier-one](a-later-row-lost-to-an-earlier-one.md) | An unlink or a clearing lost to a row that was acknowledged before it |
 | [a-leaders-own-uploads-depose-it](a-leaders-own-uploads-depose-it.md) | A leader's own uploads can depose it |
@@ -100,7 +101,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
 | [a-second-header-is-a-link](a-second-header-is-a-link.md) | With text ids, a second CSV header was loaded as a link |
 | [a-start-synced-its-files-one-by-one](a-start-synced-its-files-one-by-one.md) | A start synced its files one by one |
+| [a-surplus-replica-waited-for-a-broken-one](a-surplus-replica-waited-for-a-broken-one.md) | A crash soon after `set-replicas 1` held up `remove-node` for five minutes |
+| [a-tight-disk-kept-text-ids-in-memory](a-tight-disk-kept-text-ids-in-memory.md) | On a tight disk, a restore kept all text ids in memory |
 | [a-trimmed-log-passed-for-damaged](a-trimmed-log-passed-for-damaged.md) | A log that had just been trimmed passed for damaged |
+| [a-wiped-node-beside-full-disks-was-never-rebuilt](a-wiped-node-beside-full-disks-was-never-rebuilt.md) | A replaced disk on a full cluster was never rebuilt |
 | [a-wrong-name-in-a-certificate-took-two-minutes](a-wrong-name-in-a-certificate-took-two-minutes.md) | A wrong name in a certificate took two minutes to be reported |
 | [abandoned-reads-exhaust-memory](abandoned-reads-exhaust-memory.md) | Readers who hang up take a node past its memory budget |
 | [acknowledged-chain-kills-nodes-for-memory-at-every-replay](acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay |
@@ -111,6 +115,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [alerts-stop-silently-in-a-rolling-upgrade](alerts-stop-silently-in-a-rolling-upgrade.md) | The stream of alerts goes silent in a rolling upgrade |
 | [an-expired-event-stopped-the-connector](an-expired-event-stopped-the-connector.md) | An expired event stopped the connector within a statement |
 | [an-old-build-took-over-above-a-new-checkpoint](an-old-build-took-over-above-a-new-checkpoint.md) | An old build took over again above a checkpoint that it could not read |
+| [an-outages-backlog-stayed-refused](an-outages-backlog-stayed-refused.md) | An outage's backlog of sightings stayed refused while any other batch fitted |
 | [an-unlucky-link-passed-for-a-poor-one](an-unlucky-link-passed-for-a-poor-one.md) | An unlucky link passed for a poor one |
 | [an-update-without-its-old-pair-was-applied](an-update-without-its-old-pair-was-applied.md) | An update that did not show its old pair was applied without keys |
 | [an-upgrade-just-after-a-checkpoint-is-refused](an-upgrade-just-after-a-checkpoint-is-refused.md) | An upgrade that was asked for just after a checkpoint was refused |
@@ -196,6 +201,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [empty-pinned-batches-starve-the-open-epoch](empty-pinned-batches-starve-the-open-epoch.md) | Empty batches that are pinned ahead starve the open epoch |
 | [epoch-never-ends-after-one-large-step](epoch-never-ends-after-one-large-step.md) | An epoch never ended after one large step |
 | [epoch-rows-did-nothing-under-the-default-timer](epoch-rows-did-nothing-under-the-default-timer.md) | `load --epoch-rows` did nothing under the default timer |
+| [every-node-was-charged-for-all-sightings](every-node-was-charged-for-all-sightings.md) | Every node was charged for the whole cluster's awaited sightings |
 | [every-pod-can-read-every-key](every-pod-can-read-every-key.md) | On Kubernetes, every pod could read every node's key |
 | [evidence-hides-an-unfinished-load](evidence-hides-an-unfinished-load.md) | Evidence hides an unfinished load |
 | [evidence-left-out-the-keys-of-a-link](evidence-left-out-the-keys-of-a-link.md) | Evidence showed a keyed link with nothing that holds it |
@@ -213,6 +219,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [follower-far-behind-catches-up-slowly](follower-far-behind-catches-up-slowly.md) | A follower that was far behind caught up at two entries a sync |
 | [follower-waits-for-a-checkpoint-that-nobody-plans](follower-waits-for-a-checkpoint-that-nobody-plans.md) | A follower refuses input for a checkpoint that nobody plans |
 | [forecast-stays-high-after-a-close](forecast-stays-high-after-a-close.md) | The forecast of memory stayed several times too high until a load was complete |
+| [forgetting-a-leap-killed-the-node](forgetting-a-leap-killed-the-node.md) | Forgetting what an outage had lapsed killed the node at every replay |
 | [form-with-a-stale-file-makes-a-second-cluster](form-with-a-stale-file-makes-a-second-cluster.md) | `form` with a stale file made a second cluster, which acknowledged input |
 | [four-of-seven-on-tight-disks-refuse-input](four-of-seven-on-tight-disks-refuse-input.md) | Four nodes of seven on tight disks went on refusing input |
 | [fragment-of-a-lost-cluster-is-read-as-wrong-bytes](fragment-of-a-lost-cluster-is-read-as-wrong-bytes.md) | After a salvage, a fragment of the lost cluster was read as wrong bytes |
@@ -230,6 +237,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [guessing-in-a-replay-froze-a-node](guessing-in-a-replay-froze-a-node.md) | Guessing in a replay froze a node |
 | [halted-job-with-a-text-filter-could-not-be-mended](halted-job-with-a-text-filter-could-not-be-mended.md) | No command could mend a halted job that filters on a word |
 | [hand-over-left-a-producer-to-its-namesake](hand-over-left-a-producer-to-its-namesake.md) | `token hand-over` left a producer to the token of its name |
+| [history-filled-the-disks](history-filled-the-disks.md) | History filled the disks, and input stayed refused after it had expired |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
 | [hubs-is-refused-after-removals](hubs-is-refused-after-removals.md) | `hubs` is refused after early removals |
 | [hubs-neighbours-take-a-kilobyte-each](hubs-neighbours-take-a-kilobyte-each.md) | Each neighbour of a hub takes over a kilobyte to solve, and brings a node close to its budget |
@@ -240,6 +248,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
 | [incremental-snapshot-doubled-rows](incremental-snapshot-doubled-rows.md) | An incremental snapshot doubled every row |
 | [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
+| [input-was-taken-for-a-layout-that-did-not-run-yet](input-was-taken-for-a-layout-that-did-not-run-yet.md) | After `set-replicas` or `add-node`, input was taken for a layout that did not run yet |
 | [interrupted-grow-could-not-be-run-again](interrupted-grow-could-not-be-run-again.md) | An interrupted `grow` could not be run again |
 | [interrupted-handover-outlasts-resume](interrupted-handover-outlasts-resume.md) | An interrupted handover went on after `resume` |
 | [interrupted-resume-undoes-a-later-handover](interrupted-resume-undoes-a-later-handover.md) | An interrupted `resume` undid a later handover |
@@ -457,6 +466,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [read-ahead-keeps-whole-blobs](read-ahead-keeps-whole-blobs.md) | Small batches that were read ahead kept large blobs in memory |
 | [read-forgets-holders-in-an-election](read-forgets-holders-in-an-election.md) | A read forgot live holders during an election |
 | [read-tries-every-dead-node-first](read-tries-every-dead-node-first.md) | After one lost fragment, a read tried every dead node before it asked again |
+| [readers-of-one-alert-killed-nodes](readers-of-one-alert-killed-nodes.md) | The readers of one alert killed the nodes in turn |
 | [readers-take-a-node-past-its-memory](readers-take-a-node-past-its-memory.md) | Readers of pages and feeds take a node past its memory |
 | [records-with-a-time-never-end](records-with-a-time-never-end.md) | Each record of a commit had a time, and so needed another record |
 | [recovery-on-250-machines-takes-84-s](recovery-on-250-machines-takes-84-s.md) | Recovery on 250 small machines takes 84 s |
@@ -464,6 +474,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [refused-batches-hold-their-room](refused-batches-hold-their-room.md) | The fragments of refused batches keep a tight disk full for a minute |
 | [refused-restore-leaves-a-folder-that-blocks-up](refused-restore-leaves-a-folder-that-blocks-up.md) | A refused restore leaves a folder that blocks `up` |
 | [refused-row-wipes-out-the-history](refused-row-wipes-out-the-history.md) | Retrying a row that cannot fit wipes out the kept history |
+| [refused-sightings-raise-no-alarm](refused-sightings-raise-no-alarm.md) | Refused sightings raise no alarm while links are taken |
 | [release-by-a-lapse-is-priced-late](release-by-a-lapse-is-priced-late.md) | What a lapse releases is priced only after the rows are acknowledged |
 | [removal-just-after-a-restart-is-refused](removal-just-after-a-restart-is-refused.md) | `remove-node` was refused just after a restart, though every node was up |
 | [removal-stalls-under-a-leader-that-is-cut-off](removal-stalls-under-a-leader-that-is-cut-off.md) | A removal did not end while its leader was cut off from a node that stays |
@@ -473,8 +484,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [removed-key-can-exhaust-memory](removed-key-can-exhaust-memory.md) | A removed node's key could exhaust any node's memory |
 | [removed-node-can-still-forge-announcements](removed-node-can-still-forge-announcements.md) | A removed node's key could forge an announcement |
 | [removed-node-never-stops](removed-node-never-stops.md) | A removed node ran on for ever, saying that it had no majority |
+| [removing-a-dead-node-killed-its-neighbour](removing-a-dead-node-killed-its-neighbour.md) | Removing a dead node had its neighbour killed for memory at every start |
 | [repair-fills-the-room-kept-for-a-checkpoint](repair-fills-the-room-kept-for-a-checkpoint.md) | Repair filled the room that was kept for a checkpoint |
 | [repair-never-ends-under-load](repair-never-ends-under-load.md) | A node's repair never ended under load |
+| [repeated-hub-limits-passed-the-budget](repeated-hub-limits-passed-the-budget.md) | One batch of repeated hub limits took a node past its budget |
 | [repeated-salvage-deleted-a-used-folder](repeated-salvage-deleted-a-used-folder.md) | A repeated salvage could delete a folder that had been used |
 | [replay-after-a-job-change-stalls](replay-after-a-job-change-stalls.md) | A long replay after a job change stalls |
 | [replay-cannot-resend-a-batch-that-a-salvage-lost](replay-cannot-resend-a-batch-that-a-salvage-lost.md) | `replay` could not send again a batch that a salvage had lost |
