@@ -49,6 +49,7 @@ def test_a_copy_of_a_backup_under_another_name_still_names_the_old_cluster(
     sites: Sites, folder: Path, tmp_path: Path
 ) -> None:
     old = sites(nodes=1)
+    old.set_bookmark("load-monday", 1, "done")
     [last] = old.pass_epochs(1)
     old.back_up(folder.as_uri())
     copy = shutil.copytree(folder / last.cluster, tmp_path / "restore")

@@ -15,7 +15,10 @@ the bookmark, and resumes.
 **Not chosen.** A field in the request would need a new format, and the old build, which takes the request, may be of an
 earlier release. To refuse whenever a replay is needed would also refuse the many that give the same digests.
 
-**What is left.** A token that may write any bookmark can delete this one, and a direct `POST /v1/build` sets none. Nor
-does an `upgrade` that has a trial, which refuses a build whose digests differ.
+**A second fix.** A review of the known issues found that a token that may write any bookmark could delete this one, and
+that a direct `POST /v1/build` set none. From format 20 the ledger itself refuses a new history, unless an
+administrator's request has allowed it to that build, and the bookmark is gone. An earlier release cannot be told, so
+after a job change from one the build halts first, and the command is run again. The simulator's operator now gives its
+consent when the job asks for it.
 
 **Tests.** `a_job_change_halts_where_it_would_begin_a_new_history_until_that_is_allowed`.

@@ -157,7 +157,7 @@ impl Leader {
         // Before any generation, which would otherwise be laid out as though there were no zones.
         if let Some(zones) = untold_zones(cx) {
             self.is_proposing = true;
-            cx.request(Waiter::Leader, |ledger, now| ledger.rearrange(zones, now));
+            cx.request(Waiter::Leader, |ledger, now| ledger.rearrange(zones, None, now));
             return;
         }
         let change = next_change(&survey);

@@ -193,6 +193,6 @@ impl fmt::Display for JobFailure {
     }
 }
 
-/// While this bookmark names the running build, that halts where it would begin a new history. It is a bookmark
-/// because the command that sets it speaks to the old build, which may be of an earlier release.
-pub const KEEP_HISTORY_BOOKMARK: &str = "keep-history";
+/// The first format in which the ledger counts changes of the arrangement, forbids a new history unasked, and
+/// forgets a way back that failed.
+pub const ORDERS_SINCE_FORMAT: u32 = 20;

@@ -72,7 +72,7 @@ pub use server::{Options, Server, Stopper};
 pub use tidewater_cluster::ledger::{Build, BuildObjection};
 pub use tidewater_cluster::{fewest_nodes, usual_replicas, usual_workers};
 pub use tidewater_ledger::{
-    ANCESTOR_BOOKMARK, KEEP_HISTORY_BOOKMARK, LostCheckpoint, MissingBatch, SALVAGE_BOOKMARK,
+    ANCESTOR_BOOKMARK, LostCheckpoint, MissingBatch, ORDERS_SINCE_FORMAT, SALVAGE_BOOKMARK,
     SalvageReport,
 };
 pub use tidewater_ledger::{OLDEST_FORMAT, latest_format};

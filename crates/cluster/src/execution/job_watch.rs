@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use tidewater_dataflow::{Engine, Failure};
-use tidewater_ledger::{BuildStep, FailureKind, JobFailure, KEEP_HISTORY_BOOKMARK, State};
+use tidewater_ledger::{BuildStep, FailureKind, JobFailure};
 use tidewater_progress::Epoch;
 
 use super::recorder::Recorder;
@@ -77,7 +77,7 @@ impl JobWatch {
         let needs_new_history = difference.is_some_and(|it| it.epoch < builds.job_since)
             && !cx.stands_aside()
             && builds.may_begin_history(cx.state().unannounced());
-        let is_forbidden = needs_new_history && must_keep_history(cx.state());
+        let is_forbidden = needs_new_history && cx.state().must_keep_history();
         let is_new_history = needs_new_history && !is_forbidden;
         let (failure, kind) =
             match (difference.filter(|_| !is_new_history), handle.engine.failure()) {
@@ -121,11 +121,4 @@ impl JobWatch {
         let step = if would_be_excused { BuildStep::Contradicted } else { BuildStep::Failed };
         is_news.then_some(step(handle.generation, failure))
     }
-}
-
-fn must_keep_history(state: &State) -> bool {
-    let mut marks = state.bookmarks().list(KEEP_HISTORY_BOOKMARK, "");
-    marks.next().is_some_and(|it| {
-        it.name == KEEP_HISTORY_BOOKMARK && it.value == state.builds().current.to_string()
-    })
 }

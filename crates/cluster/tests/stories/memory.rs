@@ -143,7 +143,7 @@ fn fewer_replicas_make_room_for_input_only_once_the_workers_have_moved() {
     grow_to(&mut world, 70);
     assert!(shortage(&world, 0).is_some());
     let change = ledger::Rearrange { zones: Vec::new(), replicas: Some(1) };
-    world.request(0, |node, now| node.rearrange(change, now)).unwrap();
+    world.request(0, |node, now| node.rearrange(change, None, now)).unwrap();
     while world.node(0).admission().is_err() {
         world.run_for(STEP);
         assert!(world.now < seconds(60));
@@ -180,7 +180,7 @@ fn a_dead_node_is_removed_only_once_every_replica_would_fit_without_it() {
     let refusal = remove(&mut world).unwrap_err().to_string();
     assert!(refusal.contains("with so many replicas"), "{refusal}");
     let change = ledger::Rearrange { zones: Vec::new(), replicas: Some(1) };
-    world.request(0, |node, now| node.rearrange(change, now)).unwrap();
+    world.request(0, |node, now| node.rearrange(change, None, now)).unwrap();
     remove(&mut world).unwrap();
     world.finish_epochs(0, 2);
 }

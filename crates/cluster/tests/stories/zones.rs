@@ -19,7 +19,7 @@ fn three_zones(config: &mut Config) {
 }
 
 fn rearrange(world: &mut World, change: Rearrange) -> Result<(), Objection> {
-    match world.request(0, |node, now| node.rearrange(change, now)) {
+    match world.request(0, |node, now| node.rearrange(change, None, now)) {
         Err(Failure::Ledger(ledger::Failure::Resize(objection))) => Err(objection),
         reply => reply.map(drop).map_err(|failure| panic!("{failure}")),
     }
@@ -165,4 +165,17 @@ fn more_replicas_are_refused_if_one_would_not_fit_in_its_nodes_memory() {
     world.finish_epochs(0, 5);
     let refusal = rearrange(&mut world, replicas(5));
     assert!(matches!(refusal, Err(Objection::TooManyReplicas { .. })), "{refusal:?}");
+}
+
+#[test]
+fn a_late_copy_of_a_change_does_not_undo_a_later_one() {
+    let mut world = World::new(3, |_| {});
+    world.finish_epochs(0, 1);
+    let ask = |world: &mut World, count, based_on| {
+        world.request(0, |node, now| node.rearrange(replicas(count), Some(based_on), now)).is_ok()
+    };
+    assert!(ask(&mut world, 2, 0) && ask(&mut world, 2, 0), "a repeat succeeds");
+    assert!(ask(&mut world, 3, 1));
+    assert!(!ask(&mut world, 2, 0));
+    assert_eq!(world.node(0).ledger().state().arrangement().replicas(), Some(3));
 }

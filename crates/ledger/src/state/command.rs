@@ -212,6 +212,11 @@ pub(crate) enum Action {
     // 41 to 44: backups and the archive.
 
     // 47 to 49: builds.
+    /// Lets this build, or none, begin a new history, unless there have been more `resumes` by then.
+    AllowNewHistory {
+        build: Option<Build>,
+        resumes: u64,
+    } = 47,
 
     // 50 to 59: checkpoints.
     /// Limits the [lookahead](super::lookahead) of this generation, or of none.
@@ -222,6 +227,8 @@ pub(crate) enum Action {
 
     // 80 to 89: topology and health.
     Rearrange(super::arrangement::Rearrange) = 80,
+    /// Is refused if more than so many of these have been taken, unless it changes nothing.
+    RearrangeSince(super::arrangement::Rearrange, u64) = 85,
     // 90 to 99: sources and keys.
 
     // 100 to 109: views.

@@ -355,6 +355,16 @@ impl State {
         self.builds.rejection.is_some() && self.newcomer == Some(self.builds.current)
     }
 
+    /// Whether the current build must halt where it would begin a new history.
+    pub fn must_keep_history(&self) -> bool {
+        self.sections.may_begin_history != Some(self.builds.current)
+    }
+
+    /// How many changes of zones and replicas have been taken, if the cluster's format counts them.
+    pub fn rearrangements(&self) -> Option<u64> {
+        (self.format >= crate::ORDERS_SINCE_FORMAT).then_some(self.sections.rearrangements)
+    }
+
     /// What a majority's clocks read, if the cluster keeps its own time because they have departed from it.
     pub fn departed_clocks(&self) -> Option<Timestamp> {
         self.sections.departed_clocks

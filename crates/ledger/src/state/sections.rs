@@ -12,6 +12,8 @@ crate::sections! {
         41 => kept_backups: super::backups::KeptBackups,
 
         // 47 to 49: builds.
+        // The build that an operator has allowed to begin a new history.
+        47 => may_begin_history: Option<crate::Build>,
 
         // 50 to 59: checkpoints.
         50 => lookahead: super::lookahead::Lookahead,
@@ -23,6 +25,7 @@ crate::sections! {
 
         // 80 to 89: topology and health.
         80 => arrangement: super::arrangement::Arrangement,
+        85 => rearrangements: u64,
 
         // 90 to 99: sources and keys.
 

@@ -25,11 +25,9 @@ use crate::request::TokenObjection;
 use crate::time::{ClockDoubt, CloseAt, TimeObjection, Timestamp};
 use crate::timing::MOST_AHEAD_OF_CLOCKS;
 use crate::{
-    BlobId, BuildStep, Computed, Cut, Failure, Incarnation, Member, NewGeneration, NodeId, Reply,
+    BlobId, BuildStep, Computed, Cut, Failure, Incarnation, Member, NewGeneration, NodeId,
+    ORDERS_SINCE_FORMAT, Rearrange, Reply,
 };
-
-/// The first format in which a finished upgrade leaves no word of a way back that failed.
-const FORGETS_WAY_BACK_SINCE_FORMAT: u32 = 20;
 
 /// Applies the next log entry, whose `data` holds these `commands`.
 pub(crate) fn apply(
@@ -153,7 +151,7 @@ impl Transition<'_> {
                         builds.rollout.as_ref().map(|it| it.to).filter(|_| self.state.format >= 17);
                     if aim.is_none()
                         && self.state.has_failed_to_go_back()
-                        && self.state.format >= FORGETS_WAY_BACK_SINCE_FORMAT
+                        && self.state.format >= ORDERS_SINCE_FORMAT
                     {
                         self.state.builds.rejection = None;
                     }
@@ -180,7 +178,8 @@ impl Transition<'_> {
             self.state.access.tokens.keep_owners();
             self.state.epochs.ids_mut().keep_cohorts();
         }
-        if format >= FORGETS_WAY_BACK_SINCE_FORMAT && format > self.state.format {
+        if format >= ORDERS_SINCE_FORMAT && format > self.state.format {
+            // The upgrade has finished, so it was a way back that failed.
             self.state.builds.rejection = None;
         }
         if format > self.state.format.max(16) {
@@ -363,6 +362,18 @@ impl Transition<'_> {
             Action::Rearrange(change) => (self.state.vet_rearrangement(&change))
                 .map(|()| self.state.sections.arrangement.change(change))
                 .map_err(Failure::from),
+            Action::RearrangeSince(change, count) => self.rearrange_since(change, count),
+            Action::AllowNewHistory { build, resumes } => {
+                if resumes >= self.state.builds.resumes {
+                    self.state.sections.may_begin_history = build;
+                }
+                Ok(())
+            }
+            Action::Build(BuildStep::NewHistory(..))
+                if self.state.format >= ORDERS_SINCE_FORMAT && self.state.must_keep_history() =>
+            {
+                Err(Failure::Superseded)
+            }
             Action::Build(step) if self.state.builds.is_called_off(&step) => {
                 Err(Failure::CalledOff)
             }
@@ -673,6 +684,20 @@ impl Transition<'_> {
         change: impl FnOnce(&mut Checkpoints, &mut checkpoints::Context) -> T,
     ) -> T {
         self.state.change_checkpoints(self.changes, change)
+    }
+
+    fn rearrange_since(&mut self, change: Rearrange, count: u64) -> Result<(), Failure> {
+        self.state.vet_rearrangement(&change)?;
+        let sections = &mut self.state.sections;
+        let mut changed = sections.arrangement.clone();
+        changed.change(change);
+        if count >= sections.rearrangements {
+            sections.arrangement = changed;
+            sections.rearrangements += 1;
+        } else if changed != sections.arrangement {
+            return Err(Failure::CalledOff);
+        }
+        Ok(())
     }
 
     fn resize(&mut self, resize: Resize) -> Result<(), Failure> {

@@ -73,6 +73,10 @@ pub(super) struct Handover {
     /// Makes an upgrade a rolling one, in which the nodes are restarted one at a time.
     #[serde(default)]
     rolling: bool,
+    /// If the new build must replay announced epochs, and gives other digests, it begins a new history and does
+    /// not halt. To let one that has halted go on, name it again with this, and resume.
+    #[serde(default)]
+    allow_new_history: bool,
     /// A closed epoch that the old build will never finish.
     give_up: Option<u64>,
     /// What `GET /v1/build/resume` said before the first attempt. Any later resume or handover
@@ -147,9 +151,18 @@ pub(super) async fn change(
     State(api): State<Arc<Api>>,
     body: Bytes,
 ) -> Result<Json<Builds>, Problem> {
-    let Handover { build, job, disk_format, equal_answers, same_as, rolling, give_up, resumes } =
-        serde_json::from_slice(&body)
-            .map_err(|error| Problem::bad_request(format!("this is not a handover: {error}")))?;
+    let Handover {
+        build,
+        job,
+        disk_format,
+        equal_answers,
+        same_as,
+        rolling,
+        allow_new_history,
+        give_up,
+        resumes,
+    } = serde_json::from_slice(&body)
+        .map_err(|error| Problem::bad_request(format!("this is not a handover: {error}")))?;
     let status = api.gateway.events.readings().await.ok_or_else(Problem::stopping)?.status;
     let format = Builds::from(&status).disk_format;
     if job.is_some_and(|it| it != api.job.name)
@@ -176,6 +189,14 @@ pub(super) async fn change(
     }
     if rolling {
         return roll_out(api, new, resumes.unwrap_or(status.builds.resumes)).await;
+    }
+    if status.format >= ledger::ORDERS_SINCE_FORMAT && (allow_new_history || build != current) {
+        api.gateway.request(Node::refresh).await?;
+        let allow = move |ledger: &mut ledger::Ledger, now| {
+            let resumes = resumes.unwrap_or(ledger.state().builds().resumes);
+            ledger.allow_new_history(allow_new_history.then_some(build), resumes, now)
+        };
+        api.gateway.request(move |node, now| node.ask_ledger(allow, now)).await?;
     }
     change_build(api, Some(new), resumes).await
 }

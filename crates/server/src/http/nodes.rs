@@ -30,6 +30,8 @@ pub(super) struct Change {
     zones: Vec<NodeInZone>,
     /// How many replicas are to run from now on.
     replicas: Option<u32>,
+    /// What an empty change gave before the first attempt. Any later change of zones or replicas then calls this off.
+    rearrangements: Option<u64>,
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -58,6 +60,8 @@ pub(super) struct Begun {
     /// For the key of the same name in `cluster.toml`. An empty change asks for just this.
     #[schema(value_type = String)]
     committed: Committed,
+    /// How often zones or replicas have been changed. Null until an upgrade from format 19 has finished.
+    rearrangements: Option<u64>,
 }
 
 /// Add, remove or arrange nodes
@@ -75,7 +79,7 @@ pub(super) async fn change(
     State(api): State<Arc<Api>>,
     body: Bytes,
 ) -> Result<Json<Begun>, Problem> {
-    let Change { add, remove, zones, replicas } = serde_json::from_slice(&body)
+    let Change { add, remove, zones, replicas, rearrangements } = serde_json::from_slice(&body)
         .map_err(|error| Problem::bad_request(format!("this is not a change of nodes: {error}")))?;
     let is_too_long = add.iter().any(|node| node.address.host.len() > 255);
     if add.len().max(remove.len()).max(zones.len()) > MAX_NODES as usize || is_too_long {
@@ -94,7 +98,7 @@ pub(super) async fn change(
     let (of_new, zones): (Vec<_>, _) =
         zones.partition(|it| resize.add.iter().any(|new| new.0 == it.0));
     if !zones.is_empty() || !of_new.is_empty() || replicas.is_some() {
-        rearrange(&api, Rearrange { zones, replicas }).await?;
+        rearrange(&api, Rearrange { zones, replicas }, rearrangements).await?;
     }
     if !resize.add.is_empty() {
         call_roll(&api, &resize.remove).await?;
@@ -104,14 +108,26 @@ pub(super) async fn change(
         other => unreachable!("a change of nodes was answered with {other:?}"),
     };
     if !of_new.is_empty() {
-        rearrange(&api, Rearrange { zones: of_new, replicas: None }).await?;
+        rearrange(&api, Rearrange { zones: of_new, replicas: None }, None).await?;
     }
-    Ok(Json(Begun { begun: true, committed: Committed(known) }))
+    let count = api.gateway.events.read(|node| node.ledger().state().rearrangements());
+    let rearrangements = count.await.ok_or_else(Problem::stopping)?;
+    Ok(Json(Begun { begun: true, committed: Committed(known), rearrangements }))
 }
 
-async fn rearrange(api: &Api, change: Rearrange) -> Result<(), Problem> {
-    api.gateway.request(move |node, now| node.rearrange(change, now)).await?;
-    Ok(())
+async fn rearrange(api: &Api, change: Rearrange, count: Option<u64>) -> Result<(), Problem> {
+    if count.is_none() {
+        api.gateway.refresh().await?;
+    }
+    let answer = api.gateway.events.request(move |node, now| node.rearrange(change, count, now));
+    match answer.await.ok_or_else(Problem::stopping)? {
+        Err(tidewater_cluster::Failure::Ledger(tidewater_ledger::Failure::CalledOff)) => {
+            Err(Problem::conflict(
+                "the zones or replicas have been changed since this was asked; ask again if it is still wanted",
+            ))
+        }
+        answer => Ok(answer.map(drop)?),
+    }
 }
 
 /// A growth is judged by which members are reachable, and one that has just crashed still counts as that. So

@@ -107,9 +107,17 @@ impl Cluster {
     ) -> Result<Config> {
         let _lock = lock(&self.dir)?;
         let mut config = Config::load(&self.dir.join("cluster.toml"))?;
-        let request = edit(&mut config)?;
+        let mut request = edit(&mut config)?;
         config.check()?;
-        change(&Target::admin_of_all(&config)?, &request).await?;
+        let client = Target::admin_of_all(&config)?;
+        // With this count, an attempt that a node reads late cannot undo a later command.
+        let now = client.post("/v1/nodes", &json!({})).await?;
+        if let Some(count) =
+            serde_json::from_slice::<serde_json::Value>(&now)?["rearrangements"].as_u64()
+        {
+            request["rearrangements"] = count.into();
+        }
+        change(&client, &request).await?;
         config.save().context("the cluster has taken the change; run this again to record it")?;
         if self.json {
             println!("{}", json!({ "zones": config.zones(), "replicas": config.replicas }));

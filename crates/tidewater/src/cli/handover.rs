@@ -10,9 +10,7 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewater_server::{
-    BuildObjection, Config, KEEP_HISTORY_BOOKMARK, OLDEST_FORMAT, latest_format,
-};
+use tidewater_server::{BuildObjection, Config, OLDEST_FORMAT, ORDERS_SINCE_FORMAT, latest_format};
 
 use crate::client::Client;
 use crate::comparison::SameAs;
@@ -205,14 +203,13 @@ impl Handover {
              closed; add --close to close the open epoch now, or --keep-open if a producer will"
         );
         let mut report = reporter(self.json);
-        // Format 15 has no bookmarks.
-        let is_changing = running.build != ours && theirs > 15;
-        let kept = if self.allow_new_history { "" } else { &ours };
-        if is_changing && !equal_answers {
-            keep_history(&client, kept).await?;
-        } else if self.allow_new_history && running.build == ours && running.job_failure.is_some() {
-            keep_history(&client, "").await?;
-            resume(&client, &mut report).await?;
+        // An earlier release cannot be told. The new build then halts, and says to run this again.
+        if self.allow_new_history && theirs >= ORDERS_SINCE_FORMAT {
+            request["allow_new_history"] = true.into();
+            if running.build == ours && running.job_failure.is_some() {
+                ask(&client, "/v1/build", &request, &mut report).await?;
+                resume(&client, &mut report).await?;
+            }
         }
         // A checkpoint can cover every finished epoch for a moment. Unless the job has halted, the timer cures that.
         let patience = config.epoch_every.0.filter(|_| running.job_failure.is_none());
@@ -224,9 +221,6 @@ impl Handover {
                 break outcome?;
             } else if same_as.is_some() && equal_answers {
                 (equal_answers, request["equal_answers"]) = (false, false.into());
-                if is_changing {
-                    keep_history(&client, kept).await?;
-                }
             } else if deadline.is_some_and(|it| Instant::now() < it) {
                 report("the old build must finish an epoch that no checkpoint covers".into());
                 tokio::time::sleep(HANDOVER_POLL).await;
@@ -299,15 +293,6 @@ async fn resume(client: &Client, report: impl FnMut(String)) -> Result<Builds> {
     // If this command is interrupted, the count keeps its request from undoing a later handover.
     let count: serde_json::Value = client.get_json("/v1/build/resume").await?;
     ask(client, "/v1/build/resume", &count, report).await
-}
-
-/// Forbids this `build` to begin a new history. If that is empty, it forbids none.
-async fn keep_history(client: &Client, build: &str) -> Result<()> {
-    let mark = client.bookmark(KEEP_HISTORY_BOOKMARK).await?;
-    if mark.value != build {
-        client.set_bookmark(&mark.next(build.into())).await?;
-    }
-    Ok(())
 }
 
 /// Repeats a request for as long as the nodes are reading their data back.

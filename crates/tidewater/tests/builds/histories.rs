@@ -47,6 +47,8 @@ fn a_job_change_halts_where_it_would_begin_a_new_history_until_that_is_allowed()
     nodes.pop();
     wait_until("the job has halted", || site.status()["job_failure"].is_object());
     site.run(Latest, "change-job c --keep-open");
+    // Up to format 19 this bookmark was the guard, and a sender could delete it.
+    site.send(0, Method::POST, "/v1/bookmarks?name=keep-history&version=2&value=", "");
     drop(nodes);
     let _nodes = site.start(Latest);
     site.pay(1, 7);

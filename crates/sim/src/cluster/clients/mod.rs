@@ -360,7 +360,7 @@ impl Clients {
             Ok(Reply::Closed(false)) => ("votes to close", millis(100)),
             Ok(Reply::Resizing(_)) => ("resizes begun or repeated", seconds(1)),
             Ok(Reply::Recorded) => ("handovers asked for or called off", seconds(1)),
-            Ok(Reply::Ledger(_)) => unreachable!("no client asks the ledger itself"),
+            Ok(Reply::Ledger(_)) => ("new histories allowed", millis(100)),
             Ok(Reply::Refreshed(_)) => ("latest epochs told", self.random.up_to(millis(300))),
             Ok(Reply::Answers { .. }) => ("look-ups", self.random.up_to(seconds(1))),
             Err(Failure::Backpressure(why)) if why.is_for_disks() => {

@@ -22,6 +22,8 @@ pub enum Request {
     /// With the count of resumes that the operator had read.
     RollOut(Build, u64),
     Resume,
+    /// With the count of resumes that the operator has seen.
+    AllowNewHistory(Build, u64),
     /// Which epoch is the latest, asked once all before this one were announced.
     Latest(Epoch),
     Feed(Epoch),
@@ -70,6 +72,9 @@ impl Call {
             Request::NewBuild(new) => node.change_build(Some(new), now),
             Request::Latest(_) => node.refresh(now),
             Request::RollOut(build, resumes) => node.roll_out(build, resumes, now),
+            Request::AllowNewHistory(build, resumes) => {
+                node.ask_ledger(|it, now| it.allow_new_history(Some(build), resumes, now), now)
+            }
             Request::Resume => node.change_build(None, now),
             Request::Close(epoch, part) => node.close(epoch, part, now),
             Request::Feed(epoch) => node.ask(ask(None, FEED, epoch, Bytes::new()), now),

@@ -40,7 +40,7 @@ impl Arranging {
             world.log(format_args!("REARRANGE at node {asked}: {change:?}"));
             let (now, run) = (world.now(), world.machines[asked.index()].starts);
             let process = world.process(asked);
-            let ticket = process.node.rearrange(change, process.clock.read(now));
+            let ticket = process.node.rearrange(change, None, process.clock.read(now));
             process.has_news = true;
             self.unanswered.insert((asked, run, ticket));
             world.schedule_step(asked);

@@ -38,6 +38,8 @@ pub struct Releases {
     abandoned_flaw_seen_at: Duration,
     /// How often another build has become the current one.
     changes: u32,
+    /// Whether its last request allowed a new history.
+    has_consented: bool,
     random: Random,
 }
 
@@ -59,6 +61,7 @@ impl Releases {
             abandoned: None,
             abandoned_flaw_seen_at: Duration::ZERO,
             changes: 0,
+            has_consented: false,
             random,
         }
     }
@@ -112,6 +115,17 @@ impl Releases {
         if self.builds.is_on_trial() {
             // A trial that never ends is for the operator to call off.
             return endless.filter(|&it| !self.builds.is_fenced(it)).map(|_| Request::Resume);
+        }
+        // The answer may be lost, so this alternates with the `resume` that must follow it.
+        let asks_consent = |it: &JobFailure| it.message.contains("--allow-new-history");
+        self.has_consented =
+            self.builds.halting_failure().is_some_and(asks_consent) && !self.has_consented;
+        if self.has_consented {
+            return Some(Request::AllowNewHistory(self.builds.current, self.builds.resumes));
+        } else if self.builds.halting_failure().is_some_and(asks_consent)
+            && self.builds.handover.is_none()
+        {
+            return Some(Request::Resume);
         }
         // An endless loop shows itself. Anything else is for the cluster to report.
         let hopeless =
