@@ -1,9 +1,13 @@
 //! The formats of the progress log. A round that is sent again is read by the rules of its own.
 
+use tidewater::rows::Edition;
+
 use crate::mapping::Hints;
 
 /// Covers what a round holds, and how its records are read.
-pub const FORMAT: u32 = 6;
+pub const FORMAT: u32 = 7;
+/// The first format that compares by value, judges no free text, and skips an event's bad id.
+const TYPED_FORMAT: u32 = 7;
 /// The first format that judges what a row means, and reads a time of `infinity`.
 pub const JUDGING_FORMAT: u32 = 6;
 /// The first format whose reading heeds Debezium's header.
@@ -20,6 +24,11 @@ pub const FIRST_FORMAT: u32 = 1;
 pub struct Dialect<'a> {
     pub format: u32,
     pub hints: &'a Hints,
+}
+
+/// The rules by which a round of this `format` reads its rows.
+pub fn edition(format: u32) -> Edition {
+    if format >= TYPED_FORMAT { Edition::Current } else { Edition::First }
 }
 
 impl Dialect<'_> {

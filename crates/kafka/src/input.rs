@@ -13,7 +13,7 @@ use tidewater::rows::{Input, Malformed, Value, Vouched};
 use tidewater_client::Batch;
 
 use crate::faults::LeftOut;
-use crate::formats::{Dialect, JUDGING_FORMAT, ZONE_FORMAT};
+use crate::formats::{Dialect, JUDGING_FORMAT, ZONE_FORMAT, edition};
 use crate::keys::KeyColumn;
 use crate::pairs::{self, Pair, PairRow};
 
@@ -53,7 +53,7 @@ impl<'a> Rows<'a> {
             pairs: None,
             cleared: Vec::new(),
             format,
-            vouched: hints.vouched(),
+            vouched: hints.vouched(edition(format)),
         }
     }
 
@@ -100,7 +100,7 @@ impl<'a> Rows<'a> {
             let zone = field.trim().rsplit(['+', '-', '−']).next().unwrap_or_default();
             let lacks_colon = zone.len() == 4 && self.format < ZONE_FORMAT;
             (lacks_colon || !field.contains(|it: char| it.is_ascii_digit()))
-                && takes(Value::Time(Timestamp::LAST_WRITABLE))
+                && takes(Value::Time(Timestamp::LAST_WRITABLE.into()))
                 && !takes(Value::Text(b"no time"))
         })
     }

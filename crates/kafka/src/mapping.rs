@@ -5,7 +5,7 @@ use std::ops::Not;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tidewater::Job;
-use tidewater::rows::{self, EventRules, Input, Vouched};
+use tidewater::rows::{self, Edition, EventRules, Input, Vouched};
 
 /// The job's input of keyed rows.
 pub const KEYED_LINKS: &str = "keyed_links";
@@ -73,8 +73,8 @@ pub struct Hints {
 }
 
 impl Hints {
-    pub fn vouched(&self) -> Vouched {
-        Vouched { columns: self.ignore.clone(), ids: self.allow_id.clone() }
+    pub fn vouched(&self, edition: Edition) -> Vouched {
+        Vouched::new(self.ignore.clone(), self.allow_id.clone()).with_free_text(edition)
     }
 }
 
@@ -101,7 +101,12 @@ impl Mapping {
 
     /// The rules for events, checked.
     pub fn of_events(&self) -> Result<Option<rows::Mapping>> {
-        Ok(self.events.as_ref().map(rows::Mapping::new).transpose()?)
+        self.of_events_in(Edition::Current)
+    }
+
+    /// The same, for a round of any `edition`.
+    pub fn of_events_in(&self, edition: Edition) -> Result<Option<rows::Mapping>> {
+        Ok(self.events.as_ref().map(|it| rows::Mapping::of_edition(it, edition)).transpose()?)
     }
 
     /// Whether keyed rows of the `job` can say all that these do.

@@ -15,7 +15,7 @@ use tokio::task::spawn_blocking;
 use crate::broker::Partition;
 use crate::encoding::{Change, Decoder, Event, Schemas, Sightings, first_format};
 use crate::faults::{LeftOut, Unreadable};
-use crate::formats::{Dialect, FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT};
+use crate::formats::{Dialect, FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT, edition};
 use crate::input::{self, Rows};
 use crate::keys::{self, KeyColumn, Keys};
 use crate::mapping::Mapping;
@@ -119,7 +119,7 @@ impl Rules {
         schemas: &Schemas,
         records: &Records,
     ) -> Result<Sifted> {
-        let of_events = self.mapping.of_events()?;
+        let of_events = self.mapping.of_events_in(edition(self.format))?;
         let read =
             |skipped| self.read((topic, input), (schemas, of_events.as_ref()), records, skipped);
         let none = HashSet::new();
@@ -167,7 +167,7 @@ impl Rules {
         let Mapping { fields, hints, .. } = &self.mapping;
         let dialect = Dialect { format: self.format, hints };
         let key_column = KeyColumn::of(&self.mapping.input, input);
-        let vouched = hints.vouched();
+        let vouched = hints.vouched(edition(self.format));
         // A sighting that comes twice does no harm, unless an unlink came in between.
         let may_repeat = input.columns() == rows::SIGHTING && !self.gives_pairs;
         let start_at = self.start_at.filter(|_| !may_repeat);

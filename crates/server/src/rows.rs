@@ -6,6 +6,7 @@
 mod arrow;
 mod csv;
 mod csv_record;
+mod edition;
 mod header;
 mod ids;
 mod json;
@@ -13,6 +14,7 @@ mod made_up;
 mod malformed;
 mod mapping;
 mod meaning;
+mod moment;
 mod records;
 mod row;
 mod signature;
@@ -29,6 +31,7 @@ pub use tidewater_ledger::Timestamp;
 
 pub use self::csv::{CsvReader, CsvRow, END, text_of};
 pub use self::csv_record::MAX_ROW_BYTES;
+pub use self::edition::Edition;
 pub use self::header::{Header, Wanted, WantedColumn};
 pub use self::ids::Ids;
 pub use self::json::JsonRow;
@@ -36,6 +39,7 @@ pub(crate) use self::made_up::MadeUp;
 pub use self::malformed::Malformed;
 pub use self::mapping::{EventCounts, EventRules, Mapper, Mapping, SIGHTING};
 pub use self::meaning::{OtherColumn, Vouched, is_missing};
+pub use self::moment::Moment;
 pub(crate) use self::records::Records;
 use self::records::{Context, Encode, Reading};
 pub use self::row::{Fields, Invalid, Row};
@@ -146,7 +150,8 @@ impl Input {
         }
         mapping.kinds().try_for_each(|kind| {
             let id = format!("{kind}:1");
-            let (id, time) = (Value::Text(id.as_bytes()), Value::Time(Timestamp::LAST_WRITABLE));
+            let (id, time) =
+                (Value::Text(id.as_bytes()), Value::Time(Timestamp::LAST_WRITABLE.into()));
             self.check(&[id, id, time]).map_err(|it| {
                 Malformed::new(format!(
                     "`--link` gives the kind `{kind}`, but in this cluster an id {}",

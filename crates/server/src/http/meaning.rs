@@ -75,7 +75,7 @@ impl<S: Sync> FromRequestParts<S> for Meaning {
         } = given;
         let rules = EventRules { links: link, time, time_unit, duration, condition, nulls: null };
         let mapping = (rules != EventRules::default()).then(|| Mapping::new(&rules)).transpose()?;
-        Ok(Self { vouched: Vouched { columns: ignore, ids: allow_id }, mapping })
+        Ok(Self { vouched: Vouched::new(ignore, allow_id), mapping })
     }
 }
 

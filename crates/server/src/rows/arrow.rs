@@ -11,9 +11,9 @@ use std::cell::Cell;
 
 use arrow_ipc::{Endianness, Field, Message, Precision, RecordBatch, TimeUnit, Type};
 use flatbuffers::VerifierOptions;
-use tidewater_ledger::Timestamp;
 
 use super::malformed::Malformed;
+use super::moment::Moment;
 use super::signature::Signature;
 use super::sink::Sink;
 use super::value::Value;
@@ -222,9 +222,9 @@ impl<'a> Column<'a> {
             Kind::Float64 => Value::Float(f64::from_bits(unsigned(slot))),
             Kind::Bool if self.values[row / 8] >> (row % 8) & 1 == 1 => Value::Text(b"true"),
             Kind::Bool => Value::Text(b"false"),
-            Kind::Time { nanoseconds } => Value::Time(Timestamp::rounded_up(
-                i128::from(signed(slot)) * i128::from(nanoseconds),
-            )),
+            Kind::Time { nanoseconds } => {
+                Value::Time(Moment(i128::from(signed(slot)) * i128::from(nanoseconds)))
+            }
             Kind::Text { .. } | Kind::TextView => self.text(row).map_or(Value::Null, Value::Text),
         }
     }

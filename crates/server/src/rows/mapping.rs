@@ -10,6 +10,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 use tidewater_ledger::Timestamp;
 
+use super::edition::Edition;
 use super::header::{Wanted, WantedColumn};
 use super::malformed::Malformed;
 use super::meaning::Vouched;
@@ -50,6 +51,7 @@ pub struct Mapping {
     lapse: Option<Lapse>,
     condition: Option<Condition>,
     nulls: Vec<String>,
+    pub(super) edition: Edition,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -95,6 +97,11 @@ pub struct Mapper<'a> {
 impl Mapping {
     /// Fails with a message that names the option at fault.
     pub fn new(rules: &EventRules) -> Result<Self, Malformed> {
+        Self::of_edition(rules, Edition::Current)
+    }
+
+    /// The same, as that `edition` reads events.
+    pub fn of_edition(rules: &EventRules, edition: Edition) -> Result<Self, Malformed> {
         let mut fields = Vec::<String>::new();
         let mut field = |name: &str| {
             let known = fields.iter().position(|it| it.eq_ignore_ascii_case(name));
@@ -138,7 +145,7 @@ impl Mapping {
         let condition = rules.condition.as_deref().map(|it| sql::parse(it, &mut field)).transpose();
         let condition =
             condition.map_err(|it| Malformed::new(format!("`--where` is not valid: {it}")))?;
-        Ok(Self { fields, ids, pairs, lapse, condition, nulls: rules.nulls.clone() })
+        Ok(Self { fields, ids, pairs, lapse, condition, nulls: rules.nulls.clone(), edition })
     }
 
     /// The fields that it reads. A dot leads into a nested one.
@@ -321,7 +328,7 @@ impl Mapper<'_> {
                 each(&[
                     Value::Text(&self.text[from]),
                     Value::Text(&self.text[to]),
-                    Value::Time(until),
+                    Value::Time(until.into()),
                 ])?;
                 self.counts.sightings += 1;
             }

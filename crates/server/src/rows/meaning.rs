@@ -10,8 +10,7 @@
 
 use std::collections::HashMap;
 
-use serde::{Deserialize, Serialize};
-
+use super::edition::Edition;
 use super::malformed::Malformed;
 use super::value::{Value, excerpt};
 
@@ -23,18 +22,33 @@ const LONGEST_WORD: usize = 24;
 const MOST_ROLES: (usize, usize) = (512, 128);
 
 /// The user's word that what is in doubt means nothing special.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Vouched {
     /// Columns that say nothing of whether a row counts, in any case. `*` stands for all.
     pub columns: Vec<String>,
     /// Real ids, with or without their kind. `*` stands for all.
     pub ids: Vec<String>,
+    /// Whether a column whose name tells nothing may hold what people type, and so goes unjudged.
+    pub free_text: bool,
+    /// Whose rules judge the rest.
+    pub edition: Edition,
 }
 
 impl Vouched {
     /// For rows that have been taken before, and so must be again.
     pub fn everything() -> Self {
-        Self { columns: vec![ALL.into()], ids: vec![ALL.into()] }
+        Self::new(vec![ALL.into()], vec![ALL.into()])
+    }
+
+    /// For these `columns` and `ids`.
+    pub fn new(columns: Vec<String>, ids: Vec<String>) -> Self {
+        Self { columns, ids, ..Self::default() }
+    }
+
+    /// The same for events, or for any feed that runs unattended. Outsiders may have typed their text.
+    #[must_use]
+    pub fn with_free_text(self, edition: Edition) -> Self {
+        Self { free_text: edition != Edition::First, edition, ..self }
     }
 
     /// Whether it vouches for nothing.

@@ -4,6 +4,7 @@ use std::fmt;
 
 use tidewater_ledger::Timestamp;
 
+use super::moment::Moment;
 use super::row::Invalid;
 
 /// A field as its format holds it, before the job says what it wants.
@@ -16,7 +17,7 @@ pub enum Value<'a> {
     /// A float, which is never taken for a whole number, since it may have been rounded.
     Float(f64),
     /// A time of day.
-    Time(Timestamp),
+    Time(Moment),
     /// No value.
     Null,
 }
@@ -53,7 +54,7 @@ impl Value<'_> {
     #[inline]
     pub fn time(self) -> Option<Timestamp> {
         let time = match self {
-            Value::Time(time) => time,
+            Value::Time(time) => time.rounded_up(),
             Value::Text(text) => match text.trim_ascii() {
                 text if text.eq_ignore_ascii_case(b"infinity") => Timestamp::LAST_WRITABLE,
                 text if text.eq_ignore_ascii_case(b"-infinity") => Timestamp::FIRST_WRITABLE,

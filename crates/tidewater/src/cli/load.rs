@@ -133,7 +133,7 @@ impl Load {
     }
 
     fn vouched(&self) -> Vouched {
-        Vouched { columns: self.ignore.clone(), ids: self.allow_id.clone() }
+        Vouched::new(self.ignore.clone(), self.allow_id.clone())
     }
 
     /// About when the load's epochs close.

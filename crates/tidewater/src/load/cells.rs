@@ -8,8 +8,7 @@ use arrow_cast::cast;
 use arrow_schema::{DataType, TimeUnit};
 
 use super::columnar::plain;
-use crate::Timestamp;
-use crate::rows::Value;
+use crate::rows::{Moment, Value};
 
 pub struct Cells {
     nulls: Option<NullBuffer>,
@@ -62,9 +61,7 @@ impl Cells {
             Values::Signed(it) => Value::Integer(it.value(row).into()),
             Values::Unsigned(it) => Value::Integer(it.value(row).into()),
             Values::Float(it) => Value::Float(it.value(row)),
-            Values::Time(it, unit) => {
-                Value::Time(Timestamp::rounded_up(i128::from(it.value(row)) * unit))
-            }
+            Values::Time(it, unit) => Value::Time(Moment(i128::from(it.value(row)) * unit)),
             Values::Text(it) => Value::Text(it.value(row)),
             Values::Views(it) => Value::Text(it.value(row)),
         }

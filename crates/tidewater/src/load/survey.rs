@@ -72,7 +72,7 @@ impl Survey {
                 }
             }
         }
-        if until <= self.now {
+        if until.rounded_up() <= self.now {
             self.lapsed.fetch_add(1, Relaxed);
         } else if from != to {
             let [one, other] = [from, to].map(xxh3_64);

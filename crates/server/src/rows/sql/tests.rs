@@ -19,7 +19,7 @@ fn untyped() -> [Value<'static>; 8] {
 fn a_condition_answers_as_sql_does_whether_or_not_its_cells_have_types() {
     let mut typed = untyped();
     (typed[1], typed[2]) = (Value::Float(250.0), Value::Integer(7));
-    typed[4] = Value::Time(Timestamp::not_before("2026-03-01T12:00:00Z").unwrap());
+    typed[4] = Value::Time(Timestamp::not_before("2026-03-01T12:00:00Z").unwrap().into());
     (typed[5], typed[7]) = (Value::Integer(0), Value::Integer(9_007_199_254_740_993));
     for (text, expected) in [
         ("status = 'ok' and cents > 99.5", Some(true)),
