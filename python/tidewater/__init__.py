@@ -14,6 +14,7 @@ from ._errors import ClusterChanged, Error, HistoryChanged, Refused, Rejected, U
 from ._events import Events
 from ._local import LocalCluster, local
 from ._outputs import Update
+from ._sources import discard_unsent
 from ._tokens import Tokens
 
 __all__ = [
@@ -34,5 +35,6 @@ __all__ = [
     "Unavailable",
     "Unknown",
     "Update",
+    "discard_unsent",
     "local",
 ]

@@ -19,7 +19,7 @@ from ._doubts import BatchId, Doubt, Doubts, SentId, sent_id
 from ._errors import Error, Refused, Rejected, Unavailable, Unknown
 from ._events import Events, encode_events
 from ._failover import Nodes
-from ._keyed import KEYED_COLUMNS, KEYED_LINKS, keying, refuse_unsafe
+from ._keyed import KEYED_COLUMNS, KEYED_LINKS, keying, whole
 from ._lists import LARGEST_PAGE, escaped, spelled, with_query
 from ._process import PerProcess
 from ._rows import Content, Rows, encode
@@ -40,6 +40,7 @@ INPUTS = {
     "sightings": ("from", "to", "until"),
     KEYED_LINKS: KEYED_COLUMNS,
     "unlinks": ("from", "to"),
+    "pair_changes": ("op", "from", "to", "until"),
     "flags": ("account", "value"),
     "ignored": ("account", "value"),
     "hub_limits": ("kind", "max_degree"),
@@ -160,7 +161,7 @@ class Client:
             _sources.let_rows_go(rows)
             receipt = self._put(batch_id, epoch, content)
             receipt.counts = counts or receipt.counts
-            _sources.forget(rows)
+            _sources.forget(rows, content)
             if session:
                 session.note_acknowledgement(sent_at, receipt)
             return receipt
@@ -194,17 +195,22 @@ class Client:
         or with none the last row of the last call. With `replace`, the `source`'s other keys are then removed.
         After any failure, just call it again.
         """
-        refuse_unsafe(rows, replace)
-        keys = keying(self._nodes, source, key, version, replace, _listed(ignore))
-        receipt = self.send(keys.rows(rows), input=KEYED_LINKS, allow_ids=allow_ids)
-        keys.remember(self._nodes)
-        return self.send([keys.floor()], input=KEYED_LINKS) if replace else receipt
+        rows, ignore, allow_ids = whole(rows, replace), _listed(ignore), _listed(allow_ids)
+        keys = keying(self._nodes, source, key, version, replace, ignore).checked(self._nodes, rows, allow_ids)
+        receipt = self.send(keys.rows(rows), input=KEYED_LINKS, ignore=ignore, allow_ids=allow_ids)
+        try:
+            keys.remember(self._nodes)
+            return self.send([keys.floor()], input=KEYED_LINKS) if replace else receipt
+        except Refused as error:
+            raise Unknown(Error(f"the rows are saved, but the old ones remain: {error}"), receipt.batch_id) from error
 
     def count_events(
         self, rows: Rows, events: Events, *, ignore: Collection[str] = (), allow_ids: Collection[str] = ()
     ) -> dict[str, Any] | None:
         """A dry run of `send`: it raises the same `Refused`, or returns the same `counts`, and applies nothing."""
         content = encode_events(rows, events, _listed(ignore), _listed(allow_ids))
+        if not content.has_rows and not _sources.may_repeat(rows):
+            raise ValueError(_sources.USED_UP)
         return _pieces.check(self._nodes, "sightings", content.pieces or [content])
 
     def _session(self, input: str) -> Session:
@@ -335,13 +341,19 @@ class Client:
             yield from _ids(page, page["members"])
 
     def lookup(
-        self, accounts: Iterable[Id], epoch: int | None = None, *, assuming: Iterable[tuple[Id, Id]] = ()
+        self,
+        accounts: Iterable[Id],
+        epoch: int | None = None,
+        *,
+        assuming: Iterable[tuple[Id, Id]] = (),
+        allow_ids: Collection[str] = (),
     ) -> "pa.Table":
         """``account, ring, size, flagged, muted`` for any number of accounts, in order, as of one epoch.
 
-        With `assuming`, the answer is as if up to 100 more links existed. Nothing is stored.
+        With `assuming`, the answer is as if up to 100 more links existed. Nothing is stored. Their ids are judged as
+        those of `send` are.
         """
-        return _lists.lookup(self._nodes, accounts, epoch, assuming)
+        return _lists.lookup(self._nodes, accounts, epoch, assuming, _listed(allow_ids))
 
     def rings(
         self,

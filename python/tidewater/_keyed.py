@@ -1,17 +1,20 @@
 """A table with a key, as rows of the input ``keyed_links``. Keys and versions are those that ``load --key`` gives."""
 
+import dataclasses
 import hashlib
 import secrets
 import time
-from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence, Sized
-from dataclasses import dataclass
+import warnings
+from collections.abc import Callable, Collection, Iterable, Iterator, Mapping, Sequence
 from typing import Any
 from urllib.parse import urlencode
 
 from ._columns import others, places, shown
 from ._errors import Refused, Rejected
 from ._failover import Nodes
-from ._rows import refuse_lazy
+from ._pieces import check
+from ._rows import encode, refuse_lazy
+from ._sources import may_repeat
 from ._values import as_id, is_missing
 
 KEYED_LINKS = "keyed_links"
@@ -55,13 +58,13 @@ class Note:
         return version, value, page.get("deletions")
 
 
-@dataclass(frozen=True)
+@dataclasses.dataclass(frozen=True)
 class Keying:
     """How a table's rows get their source, key and version."""
 
     source: str
     key: Sequence[str]
-    #: The name of a column, or else an era.
+    #: The name of a column, or else an era, which is 0 until it has been taken.
     version: str | int
     ignore: Collection[str]
 
@@ -70,6 +73,42 @@ class Keying:
         if hasattr(rows, "__arrow_c_stream__"):
             return self._table(rows)
         return list(self._dicts(rows))
+
+    def checked(self, nodes: Nodes, rows: Any, allow_ids: Collection[str]) -> "Keying":
+        """Has a node judge each part of the rows' keys, and then takes an era, unless a column gives the versions."""
+
+        def judge(rows: Any) -> None:
+            with warnings.catch_warnings():
+                warnings.simplefilter("ignore")
+                content = encode(rows, KEYED_COLUMNS, ("from", "to"), self.ignore, allow_ids)
+            check(nodes, KEYED_LINKS, content.shown or content.pieces or [content])
+
+        for name in self.key if self.key[1:] else ():
+            try:
+                judge(self._deletions(rows, name, "0" if {"", "*"} & {*allow_ids} else ""))
+            except Refused as error:
+                raise Refused(f"in the key's column {name!r}: {error}") from error
+        if isinstance(self.version, str):
+            return self
+        era = Note(nodes, "era", self.source)
+        # A source's first era bars versions from it, so rows that are refused must not take that.
+        if not era.get():
+            judge(self.rows(rows))
+        return dataclasses.replace(self, version=int(era.update(_next_era).partition(" ")[0]))
+
+    def _deletions(self, rows: Any, name: str, blank: str) -> Any:
+        """A table whose keys are that one column, or rows such as its own. An empty part is given as `blank`."""
+        rest = {"source": self.source, "version": 0, "op": "delete", "from": "", "to": "", "until": ""}
+        if not hasattr(rows, "__arrow_c_stream__"):
+            parts = (it["key"] for it in dataclasses.replace(self, key=[name], ignore=["*"])._dicts(rows))
+            return [rest | {"key": part or blank} for part in parts]
+        import pyarrow as pa
+        import pyarrow.compute as pc
+
+        keys = dataclasses.replace(self, key=[name], ignore=["*"])._table(rows)["key"]
+        if pa.types.is_string(keys.type) or pa.types.is_large_string(keys.type):
+            keys = pc.replace_substring_regex(keys, "^$", blank)
+        return pa.table({"key": keys} | {name: pa.repeat(it, len(keys)) for name, it in rest.items()})
 
     def remember(self, nodes: Nodes) -> None:
         """Have other keys refused for this source from now on."""
@@ -82,7 +121,9 @@ class Keying:
     def _places(self, names: Sequence[Any]) -> tuple[dict[str, int], list[int]]:
         """Where each column is that is read, and where those are that are judged."""
         present = {str(names[at]).strip().lower() for at in others(names, (), self.ignore)}
-        wanted = ["from", "to", *(it for it in OPTIONAL if it in present), *self.key]
+        # `*` stands only for columns that are not read.
+        named = {str(names[at]).strip().lower() for at in others(names, (), {*self.ignore} - {"*"})}
+        wanted = ["from", "to", *(it for it in OPTIONAL if it in named), *self.key]
         wanted += [self.version] if isinstance(self.version, str) else []
         read = dict(zip(wanted, places(names, wanted, ["*"]), strict=True))
         if "version" in present and isinstance(self.version, int) and "version" not in map(str.lower, self.key):
@@ -147,7 +188,8 @@ class Keying:
                 if is_read
                 else pa.repeat(OPTIONAL[name], frame.length)
             )
-        return pa.table(columns | {str(frame.names[at]): frame.show(at) for at in judged})
+        leaves = (it for it in frame.leaves(judged) if shown([it[0]], (), self.ignore))
+        return pa.table(columns | {name: owner.show(at) for name, owner, at in leaves})
 
 
 def _spelled(key: Sequence[str]) -> str:
@@ -159,26 +201,38 @@ def _next_era(last: str) -> str:
     return f"{max(time.time_ns() // 1000, int(last.partition(' ')[0] or 0) + 1)} {secrets.token_hex(8)}"
 
 
-def refuse_unsafe(rows: object, replace: bool) -> None:
-    """A second call would find some rows used up. With none, `replace` would remove every key."""
+def whole(rows: Any, replace: bool) -> Any:
+    """The rows, as a list or a table. Only their length can show that an earlier call has used none of them up."""
     refuse_lazy(rows)
-    if not isinstance(rows, Sized):
-        raise Refused(f"a {type(rows).__name__} may give its rows only once; send a list or a table")
-    if replace and not len(rows):
+    try:
+        length = len(rows)
+    except TypeError:
+        raise Refused(f"a {type(rows).__name__} may give its rows only once; send a list or a table") from None
+    if not may_repeat(rows):
+        if hasattr(rows, "__arrow_c_stream__"):
+            import pyarrow as pa
+
+            rows = pa.table(rows)
+        else:
+            rows = list(rows)
+        if len(rows) != length or not length:
+            raise Refused(f"it gave {len(rows)} of {length} rows, so it may be used up; send a list or a table")
+    if replace and not length:
         raise Refused("with no rows, `replace` would remove every key; if you mean that, send one `delete`")
+    return rows
 
 
 def keying(
     nodes: Nodes, source: str, key: str | Sequence[str], version: str | None, replace: bool, ignore: Collection[str]
 ) -> Keying:
-    """Takes an era, unless a column gives the versions."""
+    """Fails if the source has been loaded in another way."""
     era, names = Note(nodes, "era", source), [key] if isinstance(key, str) else list(key)
     if not names:
         raise ValueError("`key` must name a column")
     if not replace and (last := Note(nodes, "key", source).get()) not in ("", _spelled(names)):
         raise Refused(f"the source {source!r} has the key `{last}`; give that, or send the whole table with `replace`")
     if version is None:
-        return Keying(source, names, int(era.update(_next_era).partition(" ")[0]), ignore)
+        return Keying(source, names, 0, ignore)
     if replace:
         raise ValueError("`replace` needs versions of its own, so leave out `version`")
     if era.get():

@@ -54,7 +54,11 @@ def with_query(path: str, **parameters: object) -> str:
 
 
 def lookup(
-    nodes: Nodes, accounts: Iterable[int | str], epoch: int | None, assuming: Iterable[Iterable[int | str]]
+    nodes: Nodes,
+    accounts: Iterable[int | str],
+    epoch: int | None,
+    assuming: Iterable[Iterable[int | str]],
+    allow_ids: Iterable[str],
 ) -> pa.Table:
     import pyarrow as pa
 
@@ -82,6 +86,7 @@ def lookup(
     links = [_spelled_link(link, f"assuming[{place}]") for place, link in enumerate(assuming)]
     # An earlier release refuses even an empty list.
     assumed: dict[str, object] = {"assuming": links} if links else {}
+    assumed |= {"allow_ids": allowed} if (allowed := sorted(allow_ids)) else {}
     first = page(0)
     if len(ids) <= LARGEST_PAGE:
         return first

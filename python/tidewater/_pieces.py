@@ -27,7 +27,7 @@ from ._session import is_made_up
 
 def check(nodes: Nodes, input: str, pieces: Sequence[Content]) -> dict[str, Any] | None:
     """Raise `Refused` unless the cluster would take every row. If they are events, says what would become of them."""
-    rows, totals, missing = 0, Counter[str](), Counter[str]()
+    rows, totals, missing, bad = 0, Counter[str](), Counter[str](), Counter[str]()
     for piece in pieces:
         path = f"/v1/inputs/{quote(input, safe='')}/check?rows_before={rows}"
         try:
@@ -37,8 +37,9 @@ def check(nodes: Nodes, input: str, pieces: Sequence[Content]) -> dict[str, Any]
         counts = reply.get("counts", {})
         rows += counts.get("events", reply["rows"])
         missing.update(counts.pop("missing_ids", {}))
+        bad.update(counts.pop("bad_ids", {}))
         totals.update(counts)
-    return {**totals, "missing_ids": dict(missing)} if totals else None
+    return {**totals, "missing_ids": dict(missing)} | ({"bad_ids": dict(bad)} if bad else {}) if totals else None
 
 
 class LargeTable:

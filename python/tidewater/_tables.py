@@ -148,7 +148,8 @@ def _plain(column: Any) -> Any:
             return column.cast(pyarrow.decimal128(38, 0)).cast(pyarrow.large_string())
         except pyarrow.ArrowInvalid:
             # Some have fractions, which the input may or may not take.
-            return column.cast(pyarrow.large_string())
+            texts = column.cast(pyarrow.large_string())
+            return pyarrow.compute.replace_substring_regex(texts, r"^(0)E-\d+$|^(-?\d+)\.0+$", r"\1\2")
     return column.cast(pyarrow.large_string()) if str(kind) == "string_view" else column
 
 

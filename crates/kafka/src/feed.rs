@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
 use tidewater::Tally;
+use tidewater::rows::{printable, shell_name};
 use tokio::time::Instant;
 
 use crate::assurances::Assurances;
@@ -103,6 +104,7 @@ impl<'a> Feed<'a> {
         let mut part = Part {
             mapping: self.mapping.clone(),
             fits: before.fits && before.mapping.events == self.mapping.events,
+            vetted: before.vetted && before.mapping.events == self.mapping.events,
             spans,
             mirror: sifted.mirror.take(),
             ..before.emptied()
@@ -210,7 +212,7 @@ impl<'a> Feed<'a> {
         {
             let excused = &self.source.overrides.may_lack;
             let is_excused = |field: &str| excused.iter().any(|it| it.eq_ignore_ascii_case(field));
-            if let Some(field) = tally.lacking(&mapping).find(|it| !is_excused(it)) {
+            if let Some(field) = tally.remarks.unshown(&mapping).find(|it| !is_excused(it)) {
                 bail!(
                     "none of the next {} events of `{}` has the field `{field}`, even as a null; correct it, or if it is only rare, give --may-lack {field}",
                     tally.counts.events,
@@ -219,6 +221,30 @@ impl<'a> Feed<'a> {
             }
             part.fits = true;
         }
+        if let Some(field) = &tally.remarks.mark {
+            bail!(
+                "the events of `{}` have a field `{}`, which may say that they are deleted; leave those out with --where, or if it means nothing here, give --ignore {}",
+                self.topic(),
+                printable(field),
+                shell_name(field)
+            );
+        }
+        // Someone is watching when a mapping is first tried. Later, a stop would be in any payer's power.
+        if let Some(why) = &tally.remarks.first_doubt {
+            ensure!(
+                part.vetted || self.source.overrides.skip_bad_ids && tally.remarks.marked == 0,
+                "one of the first {} events of `{}` is in doubt: {why}",
+                tally.counts.events,
+                self.topic()
+            );
+            if self.untold.0.remarks.first_doubt.is_none() {
+                eprintln!(
+                    "warning: going on past an event of `{}` that is in doubt: {why}",
+                    self.topic()
+                );
+            }
+        }
+        part.vetted |= tally.counts.sightings > 0;
         self.untold.0.add(tally);
         if self.untold.1.is_none_or(|it| it.elapsed() >= TELL_COUNTS_EVERY) {
             eprintln!("{}", std::mem::take(&mut self.untold.0));

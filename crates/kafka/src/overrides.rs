@@ -35,6 +35,9 @@ pub struct OverrideFlags {
     /// Your word that this field of the events is spelt right, though the first ones lack it.
     #[arg(long, value_name = "FIELD,…", value_delimiter = ',', requires = "link")]
     may_lack: Vec<String>,
+    /// Leave out the links of a bad id even among the first events, as a running connector always does.
+    #[arg(long, requires = "link")]
+    skip_bad_ids: bool,
 }
 
 /// Those that are for one topic.
@@ -48,6 +51,7 @@ pub struct Overrides {
     /// In milliseconds from 1970.
     pub start_at: Option<i64>,
     pub may_lack: Vec<String>,
+    pub skip_bad_ids: bool,
 }
 
 /// A place in the main topic, or after `TOPIC/` in another.
@@ -68,6 +72,7 @@ impl OverrideFlags {
             no_failover_before: only(&self.no_failover_before, &prefix),
             start_at: self.start_at,
             may_lack: self.may_lack.clone(),
+            skip_bad_ids: self.skip_bad_ids,
             prefix,
         }
     }

@@ -65,6 +65,9 @@ pub struct Part {
     /// Whether the events have had every field of that mapping, which shows that none is misspelt.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub fits: bool,
+    /// Whether a batch of them has given sightings, with no id in doubt. From then on a bad id only loses its links.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub vetted: bool,
     /// In milliseconds from 1970. The records with earlier timestamps are a backfill's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub start_at: Option<i64>,

@@ -4,6 +4,7 @@
 //! Commands that read files use the same readers, so a file means what the same bytes would in a batch.
 
 mod arrow;
+mod counts;
 mod csv;
 mod csv_record;
 mod edition;
@@ -12,9 +13,11 @@ mod ids;
 mod json;
 mod made_up;
 mod malformed;
+mod mapper;
 mod mapping;
 mod meaning;
 mod moment;
+mod quoting;
 mod records;
 mod row;
 mod signature;
@@ -29,6 +32,7 @@ use std::sync::atomic::AtomicBool;
 
 pub use tidewater_ledger::Timestamp;
 
+pub use self::counts::{EventCounts, Remarks};
 pub use self::csv::{CsvReader, CsvRow, END, text_of};
 pub use self::csv_record::MAX_ROW_BYTES;
 pub use self::edition::Edition;
@@ -37,9 +41,11 @@ pub use self::ids::Ids;
 pub use self::json::JsonRow;
 pub(crate) use self::made_up::MadeUp;
 pub use self::malformed::Malformed;
-pub use self::mapping::{EventCounts, EventRules, Mapper, Mapping, SIGHTING};
+pub use self::mapper::Mapper;
+pub use self::mapping::{EventRules, Mapping, SIGHTING};
 pub use self::meaning::{OtherColumn, Vouched, is_missing};
 pub use self::moment::Moment;
+pub use self::quoting::{printable, shell_name, shell_word};
 pub(crate) use self::records::Records;
 use self::records::{Context, Encode, Reading};
 pub use self::row::{Fields, Invalid, Row};
@@ -131,7 +137,9 @@ impl Input {
         self.read(row, vouched, &mut Vec::new())?;
         let mut others = others.into_iter();
         let verdict = others.try_for_each(|(name, it)| meaning::judge_field(name, it, vouched));
-        verdict.or_else(|doubt| self.excuse(doubt, |column| row[column]))
+        verdict.or_else(|doubt| {
+            meaning::excuse(doubt, self.columns, |column| row[column], vouched.edition)
+        })
     }
 
     /// Lets a row pass that another column marks as deleted, if it takes something back itself.
@@ -140,7 +148,7 @@ impl Input {
         doubt: Malformed,
         value: impl Fn(usize) -> Value<'a>,
     ) -> Result<(), Malformed> {
-        meaning::excuse(doubt, self.columns, value)
+        meaning::excuse(doubt, self.columns, value, Edition::Current)
     }
 
     /// Fails unless this input takes the sightings that the `mapping` makes.
@@ -169,31 +177,29 @@ impl Input {
         vouched: &Vouched,
         mapping: Option<&Mapping>,
         cancelled: &AtomicBool,
-    ) -> Result<Records, Malformed> {
+    ) -> Result<(Records, Remarks), Malformed> {
         let reading = Reading { kinds: &self.kinds, vouched, cancelled };
-        let Some(mapping) = mapping else { return (self.parse)(format, body, reading) };
+        let Some(mapping) = mapping else {
+            return Ok(((self.parse)(format, body, reading)?, Remarks::default()));
+        };
         self.check_mapping(mapping)?;
-        let mut sink = Mapped::new(self.encode, mapping, reading);
-        read(format, body, &mut sink, mapping.first_ids().collect()).map(|()| sink.finish())
+        let mapper = Mapper::new(mapping, vouched);
+        let mapper = if format == BodyFormat::Csv { mapper.of_csv() } else { mapper };
+        let mut sink = Mapped::new(self.encode, mapping, mapper, reading);
+        read(format, body, &mut sink).map(|()| sink.finish())
     }
 }
 
 fn parse<T: Row>(format: BodyFormat, body: &[u8], reading: Reading) -> Result<Records, Malformed> {
     let room = if format == BodyFormat::Arrow { body.len() } else { body.len() / 2 };
     let mut sink = Plain::<T>::new(reading, room);
-    read(format, body, &mut sink, Vec::new()).map(|()| sink.records)
+    read(format, body, &mut sink).map(|()| sink.records)
 }
 
-/// Where there is no header, some row must have each of the `needed` columns.
-fn read(
-    format: BodyFormat,
-    body: &[u8],
-    sink: &mut impl Sink,
-    needed: Vec<usize>,
-) -> Result<(), Malformed> {
+fn read(format: BodyFormat, body: &[u8], sink: &mut impl Sink) -> Result<(), Malformed> {
     match format {
         BodyFormat::Csv => csv::read(body, sink),
         BodyFormat::Arrow => arrow::read(body, sink),
-        BodyFormat::JsonLines => sink::read_json(body, sink, needed),
+        BodyFormat::JsonLines => sink::read_json(body, sink),
     }
 }

@@ -10,6 +10,7 @@ use axum::{Extension, Json};
 use futures_util::try_join;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tidewater::rows::Vouched;
 use tidewater::{AsOf, Path, Problem, Query, Snapshot, Workers};
 use tidewater_rings::rings_of;
 use utoipa::ToSchema;
@@ -52,6 +53,9 @@ struct Lookup<I> {
     #[serde(default = "Vec::new")]
     #[schema(value_type = Vec<Vec<String>>)]
     assuming: Vec<Vec<I>>,
+    /// Real ids of those links, though they look like missing values or rounded numbers. `*` stands for all.
+    #[serde(default)]
+    allow_ids: Vec<String>,
 }
 
 /// The rings of many accounts.
@@ -153,7 +157,8 @@ fn asked_in<I: Spelling + DeserializeOwned>(
     body: &[u8],
     naming: &Naming,
 ) -> Result<(Vec<Asked>, Vec<Asked>), Problem> {
-    let Lookup::<I> { accounts, assuming } = json_in(body)?;
+    let Lookup::<I> { accounts, assuming, allow_ids } = json_in(body)?;
+    let vouched = Vouched::new(Vec::new(), allow_ids);
     if assuming.len() > MOST_ASSUMED {
         let why = format!("`assuming` has {} links, and may have {MOST_ASSUMED}", assuming.len());
         return Err(Problem::bad_request(why));
@@ -165,7 +170,14 @@ fn asked_in<I: Spelling + DeserializeOwned>(
             let why = format!("`{name}` must have the two ids of a link, not {}", link.len());
             return Err(Problem::bad_request(why));
         }
-        ends.extend(naming.list(&name, link, 2)?);
+        let link = naming.list(&name, link, 2)?;
+        // An input would refuse such a link, so the answer would be one that can never come true.
+        if let Some(why) = link.iter().find_map(|it| vouched.doubt_about(&it.1)) {
+            return Err(Problem::bad_request(format!(
+                "in `{name}`, {why}; a look-up takes `allow_ids`"
+            )));
+        }
+        ends.extend(link);
     }
     Ok((naming.list("accounts", accounts, LARGEST_PAGE)?, ends))
 }

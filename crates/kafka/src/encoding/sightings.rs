@@ -15,14 +15,12 @@ pub struct Sightings<'a> {
     vouched: &'a Vouched,
     mapper: Mapper<'a>,
     event: JsonRow,
-    has_field: Vec<bool>,
 }
 
 impl<'a> Sightings<'a> {
     pub fn new(mapping: &'a Mapping, vouched: &'a Vouched) -> Self {
-        let (names, mapper) = (mapping.fields(), mapping.mapper(vouched));
-        let has_field = vec![false; names.len()];
-        Self { names, vouched, mapper, event: JsonRow::new(names), has_field }
+        let (names, mapper) = (mapping.fields(), Mapper::new(mapping, vouched).in_feed());
+        Self { names, vouched, mapper, event: JsonRow::new(names, vouched.edition) }
     }
 
     /// The fields that are read.
@@ -36,10 +34,9 @@ impl<'a> Sightings<'a> {
         Ok((0..self.names.len()).any(|it| self.event.has(it)))
     }
 
-    /// Adds the sightings of the object that was read. If any is not valid, it adds none.
+    /// Adds the sightings of the object that was read. If it fails, it adds none.
     pub fn push(&mut self, types: &Types, hints: &Hints, rows: &mut Rows) -> Result<()> {
-        let Self { names, vouched, mapper, event, has_field } = self;
-        has_field.iter_mut().enumerate().for_each(|(field, it)| *it |= event.has(field));
+        let Self { names, vouched, mapper, event } = self;
         let mut times = Vec::new();
         for (field, name) in names.iter().enumerate().filter(|_| types.is_known) {
             let (name, value) = (name.rsplit('.').next().unwrap_or(name), event.value(field));
@@ -50,13 +47,10 @@ impl<'a> Sightings<'a> {
             }
             times.push(types.time(field, text));
         }
-        let value = |field: usize| match times.get(field) {
-            Some(Some(time)) => Value::Text(time.as_bytes()),
-            _ => event.value(field),
-        };
+        let time = |field: usize| Some(Value::Text(times.get(field)?.as_ref()?.as_bytes()));
         let mut sightings = Vec::new();
         let judge = || event.judge(vouched);
-        mapper.map(value, judge, |sighting| {
+        mapper.map_json(event, time, judge, |sighting| {
             rows.check(sighting)?;
             sightings.push(Fields::from_iter(sighting.iter().map(|it| match it {
                 Value::Text(text) => String::from_utf8_lossy(text).into_owned().into(),
@@ -76,6 +70,6 @@ impl<'a> Sightings<'a> {
     }
 
     pub fn tally(self) -> Tally {
-        Tally { counts: self.mapper.counts(), has_field: self.has_field, latest: None }
+        Tally::of(self.mapper)
     }
 }

@@ -1,16 +1,22 @@
 //! What the sender of a batch says that its rows mean.
 
-use axum::extract::FromRequestParts;
+mod shown;
+
+use axum::extract::{FromRequestParts, RawPathParams};
 use axum::http::request::Parts;
 use utoipa::IntoParams;
 
+use super::api::Api;
 use crate::problem::Problem;
-use crate::rows::{EventRules, Mapping, Vouched};
+use crate::rows::{Edition, EventRules, Mapping, Remarks, Vouched};
 
 pub(super) struct Meaning {
     pub vouched: Vouched,
     /// If the rows are events.
     pub mapping: Option<Mapping>,
+    /// A mere check has none.
+    producer: Option<String>,
+    was_applied: bool,
 }
 
 /// The parameters that say it. Those that are lists may be repeated.
@@ -36,15 +42,21 @@ pub(super) struct MeaningParameters {
     /// Only the events that meet this condition in SQL count.
     #[param(rename = "where")]
     condition: Option<String>,
-    /// How events write a missing value, besides as an empty cell.
+    /// How events write a missing id, besides as an empty cell. `KIND:WORD` is only for ids of that kind.
     #[param(required = false)]
     null: Vec<String>,
+    /// A field of JSON events that is spelt right, though no event may have it.
+    #[param(required = false)]
+    may_lack: Vec<String>,
+    /// `true` has an event's bad id lose only its own links, and be counted, in place of refusing the batch.
+    #[param(value_type = Option<bool>)]
+    skip_bad_ids: Option<String>,
 }
 
-impl<S: Sync> FromRequestParts<S> for Meaning {
+impl<S: Send + Sync> FromRequestParts<S> for Meaning {
     type Rejection = Problem;
 
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Problem> {
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Problem> {
         let mut given = MeaningParameters::default();
         for (name, value) in form_urlencoded::parse(parts.uri.query().unwrap_or("").as_bytes()) {
             let once = |only: &mut Option<String>| match only.replace(value.to_string()) {
@@ -56,6 +68,8 @@ impl<S: Sync> FromRequestParts<S> for Meaning {
                 "allow_id" => given.allow_id.push(value.into()),
                 "link" => given.link.push(value.into()),
                 "null" => given.null.push(value.into()),
+                "may_lack" => given.may_lack.push(value.into()),
+                "skip_bad_ids" => once(&mut given.skip_bad_ids)?,
                 "time" => once(&mut given.time)?,
                 "time_unit" => once(&mut given.time_unit)?,
                 "for" => once(&mut given.duration)?,
@@ -72,16 +86,48 @@ impl<S: Sync> FromRequestParts<S> for Meaning {
             duration,
             condition,
             null,
+            may_lack,
+            skip_bad_ids,
         } = given;
         let rules = EventRules { links: link, time, time_unit, duration, condition, nulls: null };
-        let mapping = (rules != EventRules::default()).then(|| Mapping::new(&rules)).transpose()?;
-        Ok(Self { vouched: Vouched::new(ignore, allow_id), mapping })
+        let skips = skip_bad_ids.map_or(Ok(false), |it| it.parse());
+        let skips =
+            skips.map_err(|_| Problem::bad_request("`skip_bad_ids` must be `true` or `false`"))?;
+        let (mut vouched, mut mapping) = (Vouched::new(ignore, allow_id), None);
+        if rules != EventRules::default() || skips || !may_lack.is_empty() {
+            mapping = Some(Mapping::new(&rules)?.skipping_bad_ids(skips).may_lack(&may_lack)?);
+            vouched = vouched.with_free_text(Edition::Current);
+        }
+        let path = RawPathParams::from_request_parts(parts, state).await.ok();
+        let producer =
+            path.iter().flatten().find(|it| it.0 == "producer").map(|it| it.1.to_owned());
+        Ok(Self { vouched, mapping, producer, was_applied: false })
     }
 }
 
 impl Meaning {
     /// A batch that `was_applied` is not judged again, since an earlier release may have taken it.
     pub(super) fn of_batch(self, was_applied: bool) -> Self {
-        if was_applied { Self { vouched: Vouched::everything(), ..self } } else { self }
+        match was_applied {
+            true => Self {
+                vouched: self
+                    .mapping
+                    .as_ref()
+                    .map_or_else(Vouched::everything, |it| it.again(&self.vouched)),
+                was_applied,
+                ..self
+            },
+            false => self,
+        }
+    }
+
+    /// Fails if events with these `remarks` lack a field that may be misspelt.
+    pub(super) async fn refuse_lacking(&self, api: &Api, remarks: &Remarks) -> Result<(), Problem> {
+        match self.mapping.as_ref().filter(|_| !self.was_applied) {
+            Some(mapping) => {
+                shown::refuse_lacking(api, self.producer.as_deref(), mapping, remarks).await
+            }
+            None => Ok(()),
+        }
     }
 }

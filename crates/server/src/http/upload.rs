@@ -128,15 +128,16 @@ impl Upload {
                 Problem::bad_request(format!("the job panicked on reading a row: {message}"))
             })?;
             timer.observe(start.elapsed().as_secs_f64());
-            records.map_err(|mut malformed| {
+            records.map(|it| (it, meaning)).map_err(|mut malformed| {
                 malformed.row = malformed.row.map(|row| row.saturating_add(rows_before));
                 malformed.into()
             })
         };
-        if small {
-            return parse();
-        }
-        compute_in_turn(api.gateway.limits.parser().await, parse).await
+        let ((records, remarks), meaning) = match small {
+            true => parse()?,
+            false => compute_in_turn(api.gateway.limits.parser().await, parse).await?,
+        };
+        meaning.refuse_lacking(api, &remarks).await.map(|()| records)
     }
 }
 

@@ -14,6 +14,7 @@ use flatbuffers::VerifierOptions;
 
 use super::malformed::Malformed;
 use super::moment::Moment;
+use super::quoting::excerpt;
 use super::signature::Signature;
 use super::sink::Sink;
 use super::value::Value;
@@ -28,7 +29,7 @@ const METADATA_PER_BYTE: usize = 8;
 /// Enough for tens of thousands of buffers.
 const MAX_METADATA_BYTES: usize = 1 << 20;
 
-pub(super) fn read(mut body: &[u8], sink: &mut impl Sink) -> Result<(), Malformed> {
+pub(super) fn read<S: Sink>(mut body: &[u8], sink: &mut S) -> Result<(), Malformed> {
     if let Some(kind) = Signature::of(body).filter(|&it| it != Signature::ArrowStream) {
         return Err(broken(&format!("it is {kind}; write a stream, or use the command `load`")));
     }
@@ -43,7 +44,8 @@ pub(super) fn read(mut body: &[u8], sink: &mut impl Sink) -> Result<(), Malforme
     let header = sink.wanted().find(names)?;
     let others = header.others(sink.reading().vouched);
     let positions = Vec::from_iter(header.positions.into_iter().flatten());
-    let kinds = fields.iter().map(Kind::of).collect::<Result<Vec<Kind>, _>>()?;
+    let kinds =
+        fields.iter().map(|it| Kind::of(it, S::TAKES_EVENTS)).collect::<Result<Vec<Kind>, _>>()?;
 
     while let Some((message, data)) = next_message(&mut body)? {
         let batch = message.header_as_record_batch();
@@ -111,7 +113,10 @@ enum Kind {
     Unsigned {
         width: usize,
     },
-    Float32,
+    Float32 {
+        /// Whether it is an event's, which a condition compares with a decimal.
+        as_written: bool,
+    },
     Float64,
     /// One bit for each row.
     Bool,
@@ -127,14 +132,14 @@ enum Kind {
 }
 
 impl Kind {
-    fn of(field: &Field) -> Result<Kind, Malformed> {
+    fn of(field: &Field, as_written: bool) -> Result<Kind, Malformed> {
         let integer = field.type_as_int().filter(|it| matches!(it.bitWidth(), 8 | 16 | 32 | 64));
         let integer = integer.map(|it| (it.is_signed(), it.bitWidth() as usize / 8));
         let precision = field.type_as_floating_point().map(|it| it.precision());
         let kind = match (field.type_type(), integer, precision) {
             (_, Some((true, width)), _) => Some(Kind::Signed { width }),
             (_, Some((false, width)), _) => Some(Kind::Unsigned { width }),
-            (_, _, Some(Precision::SINGLE)) => Some(Kind::Float32),
+            (_, _, Some(Precision::SINGLE)) => Some(Kind::Float32 { as_written }),
             (_, _, Some(Precision::DOUBLE)) => Some(Kind::Float64),
             (Type::Utf8, ..) => Some(Kind::Text { width: 4 }),
             (Type::LargeUtf8, ..) => Some(Kind::Text { width: 8 }),
@@ -150,7 +155,7 @@ impl Kind {
             _ => None,
         };
         kind.filter(|_| field.dictionary().is_none()).ok_or_else(|| {
-            let name = field.name().unwrap_or("");
+            let name = excerpt(field.name().unwrap_or("").as_bytes());
             Malformed::new(format!(
                 "column `{name}` must hold plain integers, floats, strings, booleans or timestamps"
             ))
@@ -160,7 +165,7 @@ impl Kind {
     fn width(self) -> usize {
         match self {
             Kind::Signed { width } | Kind::Unsigned { width } | Kind::Text { width } => width,
-            Kind::Float32 => 4,
+            Kind::Float32 { .. } => 4,
             Kind::Float64 | Kind::Time { .. } => 8,
             Kind::Bool => 0,
             Kind::TextView => 16,
@@ -218,7 +223,10 @@ impl<'a> Column<'a> {
         match self.kind {
             Kind::Signed { .. } => Value::Integer(signed(slot).into()),
             Kind::Unsigned { .. } => Value::Integer(unsigned(slot).into()),
-            Kind::Float32 => Value::Float(f32::from_bits(unsigned(slot) as u32).into()),
+            Kind::Float32 { as_written: true } => {
+                Value::of_single(f32::from_bits(unsigned(slot) as u32))
+            }
+            Kind::Float32 { .. } => Value::Float(f32::from_bits(unsigned(slot) as u32).into()),
             Kind::Float64 => Value::Float(f64::from_bits(unsigned(slot))),
             Kind::Bool if self.values[row / 8] >> (row % 8) & 1 == 1 => Value::Text(b"true"),
             Kind::Bool => Value::Text(b"false"),

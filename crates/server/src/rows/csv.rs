@@ -217,13 +217,24 @@ impl CsvRow {
             (0..self.record.len())
                 .any(|at| self.record.field(at).trim_ascii().eq_ignore_ascii_case(name.as_bytes()))
         };
-        let mut wanted = self.header.positions.iter().flatten();
+        let wanted = || self.header.positions.iter().flatten();
+        // An ordinary row may have those names too, but in columns that are not read.
+        let holds_a_name = |&at: &usize| {
+            let field = self.record.field(at).trim_ascii();
+            !field.is_empty()
+                && self.header.names.iter().any(|it| field.eq_ignore_ascii_case(it.as_bytes()))
+        };
         // A file's own mark comes before any quote.
         let has_mark =
             self.record.field(0).starts_with(BYTE_ORDER_MARK) && !self.record.begins_with_quote;
         let sign = match has_mark {
             true => "begins with a byte order mark outside quotes",
-            false if wanted.all(|&at| has_field(&self.header.names[at])) => "is a second header",
+            false
+                if wanted().all(|&at| has_field(&self.header.names[at]))
+                    && wanted().any(holds_a_name) =>
+            {
+                "is a second header"
+            }
             false => return Ok(()),
         };
         Err(Malformed::new(format!("{sign}, as if files were joined; give each by itself")))

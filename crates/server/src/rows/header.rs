@@ -5,7 +5,7 @@
 
 use super::malformed::Malformed;
 use super::meaning::{OtherColumn, Vouched};
-use super::value::excerpt;
+use super::quoting::excerpt;
 
 /// The columns to look for.
 #[derive(Clone)]
@@ -75,17 +75,27 @@ impl Wanted {
                 (Some(first), Some(second)) => {
                     return Err(Malformed::new(format!(
                         "the header has both `{}` and `{}`, and only one can be the column `{}`",
-                        header.names[first], header.names[second], column.names[0]
+                        excerpt(header.names[first].as_bytes()),
+                        excerpt(header.names[second].as_bytes()),
+                        column.names[0]
                     )));
                 }
                 (place, _) => header.positions.push(place),
             }
         }
         let is_ignored = |name: &str| header.ignored().any(|it| it.eq_ignore_ascii_case(name));
-        if let Some((name, why)) = self.refused.iter().find(|(name, _)| is_ignored(name)) {
-            return Err(Malformed::new(format!("the header has a column `{name}`, but {why}")));
-        }
+        self.refuse_any(is_ignored)?;
         Ok(header.positions.iter().any(Option::is_some).then_some(header))
+    }
+
+    /// Fails if a column that may not be ignored is.
+    pub(super) fn refuse_any(&self, is_ignored: impl Fn(&str) -> bool) -> Result<(), Malformed> {
+        match self.refused.iter().find(|(name, _)| is_ignored(name)) {
+            Some((name, why)) => {
+                Err(Malformed::new(format!("it has a column `{name}`, but {why}")))
+            }
+            None => Ok(()),
+        }
     }
 
     /// Case matters only between columns whose names differ in nothing else.

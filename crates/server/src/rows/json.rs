@@ -7,13 +7,15 @@ use std::cell::RefCell;
 use std::fmt;
 use std::ops::Range;
 
+use serde::Deserializer;
 use serde::de::{DeserializeSeed, Error, MapAccess, Visitor};
-use serde::{Deserialize, Deserializer};
 use serde_json::value::RawValue;
 
 use super::csv_record::{MAX_ROW_BYTES, too_long};
+use super::edition::Edition;
 use super::malformed::Malformed;
 use super::meaning::{FieldJudge, Vouched};
+use super::quoting::printable;
 use super::value::Value;
 
 /// Each level is read twice, by its parent and by itself.
@@ -24,18 +26,33 @@ const MAX_DEPTH: usize = 8;
 pub struct JsonRow {
     wanted: Vec<String>,
     /// For each of those, its place among the `fields`.
-    places: Vec<Option<usize>>,
+    places: Vec<Place>,
     fields: Vec<Field>,
     /// Their names, and then their values, end to end.
     names: String,
     values: String,
+    /// Whether the line had bytes that are no UTF-8.
+    is_mended: bool,
+    /// Whether every name and value could be decoded.
+    is_whole: bool,
     judge: RefCell<FieldJudge>,
+    edition: Edition,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Place {
+    At(usize),
+    Absent,
+    InNull,
+    /// With why it has no value.
+    Flawed(&'static str),
 }
 
 struct Field {
     name: Range<usize>,
     value: Range<usize>,
     kind: Kind,
+    is_outermost: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -43,15 +60,24 @@ enum Kind {
     Null,
     /// A string, a truth value or a whole number.
     Text,
+    /// A string that is no Unicode.
+    Broken,
     Float,
-    /// An object or a list.
-    Nested,
+    Object,
+    List,
+    EmptyList,
+}
+
+impl Kind {
+    fn is_plain(self) -> bool {
+        !matches!(self, Self::Object | Self::List | Self::EmptyList)
+    }
 }
 
 impl JsonRow {
     /// For reading the fields of these names, in any case.
-    pub fn new(wanted: &[String]) -> Self {
-        Self { wanted: wanted.into(), ..Self::default() }
+    pub fn new(wanted: &[String], edition: Edition) -> Self {
+        Self { wanted: wanted.into(), edition, ..Self::default() }
     }
 
     /// Whether a text that has this `start` is JSON lines.
@@ -71,52 +97,111 @@ impl JsonRow {
         self.fields.clear();
         self.names.clear();
         self.values.clear();
-        let line = str::from_utf8(line).map_err(|_| Malformed::new("must be UTF-8"))?;
-        Object { row: self, path: 0..0, depth: 0 }.read(line).map_err(|error| {
+        // Text that was cut within a character spoils only its own field.
+        let line = String::from_utf8_lossy(line);
+        (self.is_mended, self.is_whole) = (matches!(line, Cow::Owned(_)), true);
+        Object { row: self, path: 0..0, depth: 0 }.read(&line).map_err(|error| {
             let why = error.to_string().replace("line 1 ", "");
-            Malformed::new(format!("must be one whole JSON object: {why}"))
+            Malformed::new(format!("must be one whole JSON object: {}", printable(&why)))
         })?;
-        self.places.clear();
-        for wanted in &self.wanted {
-            let is_it = |&at: &usize| self.name(at).eq_ignore_ascii_case(wanted);
-            let mut places = (0..self.fields.len()).filter(is_it);
-            let fault = match (places.next(), places.next()) {
-                (_, Some(_)) => "is there twice",
-                (Some(at), _) if self.fields[at].kind == Kind::Nested => {
-                    "is an object or a list; name a field of an object with a dot, as in `device.id`"
-                }
-                (place, None) => {
-                    self.places.push(place);
-                    continue;
-                }
-            };
-            return Err(Malformed::new(format!("`{wanted}` {fault}")));
+        let mut places = std::mem::take(&mut self.places);
+        places.clear();
+        places.extend(self.wanted.iter().map(|it| self.place_of(it)));
+        self.places = places;
+        if self.edition == Edition::First {
+            if self.is_mended || !self.is_whole {
+                return Err(Malformed::new(
+                    "must be UTF-8, with no half of a character, and no huge names",
+                ));
+            }
+            self.refuse_flaws()?;
         }
         Ok(true)
     }
 
+    fn place_of(&self, wanted: &str) -> Place {
+        let named = |name| {
+            (0..self.fields.len()).filter(move |&at| self.name(at).eq_ignore_ascii_case(name))
+        };
+        let mut places = named(wanted);
+        match (places.next().map(|at| (at, self.fields[at].kind)), places.next()) {
+            (_, Some(_)) => Place::Flawed("is there twice"),
+            (Some((_, Kind::Object | Kind::List | Kind::EmptyList)), _) => Place::Flawed(
+                "is an object or a list; name a field of an object with a dot, as in `device.id`",
+            ),
+            (Some((_, Kind::Broken)), _) => {
+                Place::Flawed("must be UTF-8, with no half of a character")
+            }
+            (Some((at, _)), _) => Place::At(at),
+            (None, _) if self.edition == Edition::First => Place::Absent,
+            (None, _) => {
+                let mut parents = wanted.rmatch_indices('.').flat_map(|it| named(&wanted[..it.0]));
+                match parents
+                    .next()
+                    .map(|at| (self.fields[at].kind, self.fields[at].value.is_empty()))
+                {
+                    None | Some((Kind::Object, _)) => Place::Absent,
+                    // Some languages write an object with no fields as a list.
+                    Some((Kind::Null | Kind::EmptyList | Kind::Text, true)) => Place::InNull,
+                    Some(_) => Place::Flawed(
+                        "cannot be read, since what should be its object is text, a number or a list",
+                    ),
+                }
+            }
+        }
+    }
+
+    /// Fails if a wanted field has a [flaw](Self::flaw).
+    pub fn refuse_flaws(&self) -> Result<(), Malformed> {
+        let flawed = (0..self.wanted.len()).find_map(|it| Some((&self.wanted[it], self.flaw(it)?)));
+        flawed.map_or(Ok(()), |(name, why)| Err(Malformed::new(format!("`{name}` {why}"))))
+    }
+
+    /// Why that wanted field has no value, though it is no null.
+    #[inline]
+    pub(super) fn flaw(&self, wanted: usize) -> Option<&'static str> {
+        if let Place::Flawed(why) = self.places[wanted] { Some(why) } else { None }
+    }
+
     /// Whether it has that wanted field, even as a null.
     pub fn has(&self, wanted: usize) -> bool {
-        self.places[wanted].is_some()
+        matches!(self.places[wanted], Place::At(_) | Place::Flawed(_))
+    }
+
+    /// Whether it has a null for the object that would hold that wanted field.
+    pub(super) fn is_in_null(&self, wanted: usize) -> bool {
+        self.places[wanted] == Place::InNull
     }
 
     /// The value of that wanted field, or null if it has none.
     #[inline]
     pub fn value(&self, wanted: usize) -> Value<'_> {
-        self.places[wanted].map_or(Value::Null, |at| self.value_at(at))
+        if let Place::At(at) = self.places[wanted] { self.value_at(at) } else { Value::Null }
     }
 
     /// Its plain fields, wanted or not, with their names.
     pub fn fields(&self) -> impl Iterator<Item = (&str, Value<'_>)> {
-        let plain = (0..self.fields.len()).filter(|&at| self.fields[at].kind != Kind::Nested);
+        let plain = (0..self.fields.len()).filter(|&at| self.fields[at].kind.is_plain());
         plain.map(|at| (self.name(at), self.value_at(at)))
     }
 
     /// Fails if a field that is not wanted says that the row is deleted.
     pub fn judge(&self, vouched: &Vouched) -> Result<(), Malformed> {
-        let mut others = (0..self.fields.len()).filter(|&at| !self.places.contains(&Some(at)));
         let mut judge = self.judge.borrow_mut();
-        others.try_for_each(|at| judge.judge(self.name(at), self.value_at(at), vouched))
+        self.others().try_for_each(|at| judge.judge(self.name(at), self.value_at(at), vouched))
+    }
+
+    /// A field that is not wanted, and whose name says that it marks deleted rows. The names within an object are left
+    /// out, since that may be a map whose keys people choose.
+    pub(super) fn mark(&self, vouched: &Vouched) -> Option<&str> {
+        let mut judge = self.judge.borrow_mut();
+        let is_own = |at: &usize| self.fields[*at].is_outermost && self.fields[*at].kind.is_plain();
+        self.others().filter(is_own).map(|at| self.name(at)).find(|it| judge.is_mark(it, vouched))
+    }
+
+    /// The places of the fields that are not wanted.
+    fn others(&self) -> impl Iterator<Item = usize> {
+        (0..self.fields.len()).filter(|&at| !self.places.contains(&Place::At(at)))
     }
 
     fn name(&self, at: usize) -> &str {
@@ -126,8 +211,8 @@ impl JsonRow {
     fn value_at(&self, at: usize) -> Value<'_> {
         let text = &self.values[self.fields[at].value.clone()];
         match self.fields[at].kind {
-            Kind::Null | Kind::Nested => Value::Null,
-            Kind::Text => Value::Text(text.as_bytes()),
+            Kind::Null | Kind::Object | Kind::List | Kind::EmptyList => Value::Null,
+            Kind::Text | Kind::Broken => Value::Text(text.as_bytes()),
             Kind::Float => text.parse().map_or(Value::Null, Value::Float),
         }
     }
@@ -145,46 +230,69 @@ struct Object<'a> {
     depth: usize,
 }
 
-/// A string that is copied only if it has escapes.
-#[derive(Deserialize)]
-struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
-
 impl Object<'_> {
     fn read(self, json: &str) -> serde_json::Result<()> {
         let mut reader = serde_json::Deserializer::from_str(json);
         self.deserialize(&mut reader).and_then(|()| reader.end())
     }
 
+    /// Both the `key` and the value are `json`.
     fn add(&mut self, key: &str, json: &str) -> serde_json::Result<()> {
-        let JsonRow { names, values, fields, .. } = &mut *self.row;
-        let (name_start, value_start) = (names.len(), values.len());
+        let (name_start, value_start) = (self.row.names.len(), self.row.values.len());
         if self.depth > 0 {
-            names.extend_from_within(self.path.clone());
-            names.push('.');
+            // Each field repeats its object's name, so a short line could have huge names.
+            if name_start + self.path.len() + key.len() - 1 > MAX_ROW_BYTES && !self.is_wanted() {
+                self.row.is_whole = false;
+                return Ok(());
+            }
+            self.row.names.extend_from_within(self.path.clone());
+            self.row.names.push('.');
         }
-        names.push_str(key);
-        if names.len() > MAX_ROW_BYTES {
-            return Err(Error::custom("the names of its nested fields are too long"));
-        }
+        let JsonRow { names, values, fields, is_mended, is_whole, .. } = &mut *self.row;
+        *is_whole &= push_string(names, key);
         let kind = match json.as_bytes() {
             b"null" => Kind::Null,
-            [b'{' | b'[', ..] => Kind::Nested,
-            [b'-' | b'0'..=b'9', ..] if json.contains(['.', 'e', 'E']) => Kind::Float,
-            _ => Kind::Text,
+            [b'{', ..] => Kind::Object,
+            b"[]" => Kind::EmptyList,
+            [b'[', ..] => Kind::List,
+            [b'"', ..]
+                if push_string(values, json) && !(*is_mended && json.contains('\u{fffd}')) =>
+            {
+                Kind::Text
+            }
+            [b'"', ..] => Kind::Broken,
+            number => {
+                values.push_str(json);
+                let is_float =
+                    matches!(number[0], b'-' | b'0'..=b'9') && json.contains(['.', 'e', 'E']);
+                if is_float { Kind::Float } else { Kind::Text }
+            }
         };
-        match kind {
-            Kind::Null | Kind::Nested => {}
-            _ if !json.starts_with('"') => values.push_str(json),
-            _ if !json.contains('\\') => values.push_str(&json[1..json.len() - 1]),
-            _ => values.push_str(&serde_json::from_str::<Text>(json)?.0),
-        }
-        let name = name_start..names.len();
-        fields.push(Field { name: name.clone(), value: value_start..values.len(), kind });
-        if json.starts_with('{') && self.depth < MAX_DEPTH {
+        *is_whole &= kind != Kind::Broken;
+        let (name, value) = (name_start..names.len(), value_start..values.len());
+        fields.push(Field { name: name.clone(), value, kind, is_outermost: self.depth == 0 });
+        if kind == Kind::Object && self.depth < MAX_DEPTH {
             Object { row: self.row, path: name, depth: self.depth + 1 }.read(json)?;
         }
         Ok(())
     }
+
+    /// Whether a wanted field lies within this object.
+    fn is_wanted(&self) -> bool {
+        let path = &self.row.names[self.path.clone()];
+        self.row
+            .wanted
+            .iter()
+            .any(|it| it.get(..path.len()).is_some_and(|it| it.eq_ignore_ascii_case(path)))
+    }
+}
+
+/// Adds the text of a `string` of JSON. If that has half of a character, it keeps its escapes, and this returns false.
+fn push_string(text: &mut String, string: &str) -> bool {
+    let inner = &string[1..string.len() - 1];
+    let decoded = inner.contains('\\').then(|| serde_json::from_str::<String>(string).ok());
+    text.push_str(decoded.as_ref().and_then(Option::as_deref).unwrap_or(inner));
+    decoded != Some(None)
 }
 
 impl<'de> DeserializeSeed<'de> for Object<'_> {
@@ -203,8 +311,8 @@ impl<'de> Visitor<'de> for Object<'_> {
     }
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<(), A::Error> {
-        while let Some((Text(key), value)) = map.next_entry::<Text, &RawValue>()? {
-            self.add(&key, value.get()).map_err(Error::custom)?;
+        while let Some((key, value)) = map.next_entry::<&RawValue, &RawValue>()? {
+            self.add(key.get(), value.get()).map_err(Error::custom)?;
         }
         Ok(())
     }

@@ -1,10 +1,8 @@
 //! The one mapping from a team's events to sightings, for `load`, HTTP, Python and the connector.
 //!
 //! An *event* is a row of any shape, such as a payment. It gives a sighting between the first id of each link
-//! and each of that link's others. The result depends only on the event, and never on the clock or on the
-//! format that it came in.
+//! and each of that link's others. A [`Mapper`](super::Mapper) applies it.
 
-use std::io::Write;
 use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
@@ -14,7 +12,7 @@ use super::edition::Edition;
 use super::header::{Wanted, WantedColumn};
 use super::malformed::Malformed;
 use super::meaning::Vouched;
-use super::sql::{self, Condition, Mismatch};
+use super::sql::{self, Condition};
 use super::value::Value;
 
 /// The columns of an input that takes events.
@@ -37,7 +35,7 @@ pub struct EventRules {
     pub duration: Option<String>,
     /// `--where`: which events count, in SQL.
     pub condition: Option<String>,
-    /// `--null`: how a missing value is written, besides as an empty cell.
+    /// `--null`: how a missing id is written, besides as an empty cell.
     pub nulls: Vec<String>,
 }
 
@@ -45,53 +43,38 @@ pub struct EventRules {
 #[derive(Clone, Debug)]
 pub struct Mapping {
     fields: Vec<String>,
-    ids: Vec<Id>,
+    /// By the place of the field.
+    pub(super) uses: Vec<Uses>,
+    pub(super) ids: Vec<Id>,
     /// Places among the `ids`.
-    pairs: Vec<[usize; 2]>,
-    lapse: Option<Lapse>,
-    condition: Option<Condition>,
+    pub(super) pairs: Vec<[usize; 2]>,
+    pub(super) lapse: Option<Lapse>,
+    pub(super) condition: Option<Condition>,
     nulls: Vec<String>,
+    skips_bad_ids: bool,
     pub(super) edition: Edition,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Uses {
+    /// Whether the condition reads it.
+    pub is_tested: bool,
+    pub is_optional: bool,
+}
+
 #[derive(Clone, Debug, PartialEq)]
-struct Id {
+pub(super) struct Id {
     /// `KIND:`, or nothing.
-    prefix: String,
-    field: usize,
+    pub prefix: String,
+    pub field: usize,
 }
 
 #[derive(Clone, Debug)]
-struct Lapse {
-    field: usize,
+pub(super) struct Lapse {
+    pub field: usize,
     /// In one unit of a time that is a number.
     nanoseconds: Option<i128>,
     after_ms: i64,
-}
-
-/// What became of some events.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, utoipa::ToSchema)]
-pub struct EventCounts {
-    /// All that were read.
-    pub events: u64,
-    /// Those that did not meet the condition.
-    pub filtered_out: u64,
-    /// The sightings that the others gave.
-    pub sightings: u64,
-    /// For each field that holds an id, how many of those others had none there.
-    pub missing_ids: std::collections::BTreeMap<String, u64>,
-}
-
-/// Applies a mapping to one event after another.
-pub struct Mapper<'a> {
-    mapping: &'a Mapping,
-    vouched: &'a Vouched,
-    /// The present event's ids, end to end, and where each lies unless it is missing.
-    text: Vec<u8>,
-    spans: Vec<Option<Range<usize>>>,
-    counts: EventCounts,
-    /// By the place of the id.
-    missing: Vec<u64>,
 }
 
 impl Mapping {
@@ -142,20 +125,31 @@ impl Mapping {
             ));
         }
         let lapse = Lapse::new(rules, &mut field)?;
-        let condition = rules.condition.as_deref().map(|it| sql::parse(it, &mut field)).transpose();
+        let mut tested = Vec::new();
+        let column = |name: &str| *tested.push_mut(field(name));
+        let condition =
+            rules.condition.as_deref().map(|it| sql::parse(it, edition, column)).transpose();
         let condition =
             condition.map_err(|it| Malformed::new(format!("`--where` is not valid: {it}")))?;
-        Ok(Self { fields, ids, pairs, lapse, condition, nulls: rules.nulls.clone(), edition })
+        let uses = (0..fields.len())
+            .map(|it| Uses { is_tested: tested.contains(&it), is_optional: false });
+        let (uses, nulls) = (uses.collect(), rules.nulls.clone());
+        Ok(Self {
+            fields,
+            uses,
+            ids,
+            pairs,
+            lapse,
+            condition,
+            nulls,
+            skips_bad_ids: false,
+            edition,
+        })
     }
 
     /// The fields that it reads. A dot leads into a nested one.
     pub fn fields(&self) -> &[String] {
         &self.fields
-    }
-
-    /// The places among those of the first id of each link.
-    pub fn first_ids(&self) -> impl Iterator<Item = usize> {
-        self.pairs.iter().map(|[first, _]| self.ids[*first].field)
     }
 
     /// The kinds that it gives ids.
@@ -173,31 +167,81 @@ impl Mapping {
         }
     }
 
-    /// Something to apply it with.
-    pub fn mapper<'a>(&'a self, vouched: &'a Vouched) -> Mapper<'a> {
-        let (text, spans, counts) = Default::default();
-        Mapper { mapping: self, vouched, text, spans, counts, missing: vec![0; self.ids.len()] }
+    /// Lets JSON lack these `fields`, which the user has said are spelt right.
+    pub fn may_lack(mut self, fields: &[String]) -> Result<Self, Malformed> {
+        for name in fields {
+            let place = self.fields.iter().position(|it| it.eq_ignore_ascii_case(name.trim()));
+            let unread =
+                || Malformed::new(format!("`--may-lack` names `{name}`, which is not read"));
+            self.uses[place.ok_or_else(unread)?].is_optional = true;
+        }
+        Ok(self)
+    }
+
+    /// If so, an id that would refuse its event only loses its own links, and is counted.
+    #[must_use]
+    pub fn skipping_bad_ids(self, skips_bad_ids: bool) -> Self {
+        Self { skips_bad_ids, ..self }
+    }
+
+    /// What gives the same sightings of events that have been taken, with what was `vouched` for then, and refuses none.
+    pub fn again(&self, vouched: &Vouched) -> Vouched {
+        let all = Vouched::everything();
+        if self.skips_bad_ids { Vouched { ids: vouched.ids.clone(), ..all } } else { all }
+    }
+
+    /// Whether bad ids are skipped.
+    pub fn skips_bad_ids(&self) -> bool {
+        self.skips_bad_ids
+    }
+
+    /// The places of the fields that the condition reads.
+    pub(super) fn tested(&self) -> impl Iterator<Item = usize> {
+        (0..self.uses.len()).filter(|&it| self.uses[it].is_tested)
     }
 
     /// Formats differ in whether they can tell a null from an empty text, so none does here.
     #[inline]
-    fn or_null<'v>(&self, value: Value<'v>) -> Value<'v> {
-        let is_null = |text: &[u8]| self.nulls.iter().any(|it| it.as_bytes() == text);
+    pub(super) fn unless_blank(value: Value<'_>) -> Value<'_> {
         match value {
-            Value::Text(text) if text.trim_ascii().is_empty() || is_null(text) => Value::Null,
+            Value::Text(text) if text.trim_ascii().is_empty() => Value::Null,
             Value::Float(number) if number.is_nan() => Value::Null,
-            Value::Integer(number)
-                if !self.nulls.is_empty() && is_null(number.to_string().as_bytes()) =>
-            {
-                Value::Null
-            }
             other => other,
         }
     }
 
+    /// A time, or an id that gets this `prefix`, unless it is missing.
+    #[inline]
+    pub(super) fn or_null<'v>(&self, value: Value<'v>, prefix: &str) -> Value<'v> {
+        match self.has_null_words() && self.is_null_word(value, prefix) {
+            true => Value::Null,
+            false => Self::unless_blank(value),
+        }
+    }
+
+    #[inline]
+    pub(super) fn has_null_words(&self) -> bool {
+        !self.nulls.is_empty()
+    }
+
+    /// Whether `--null` names this `value`, by itself or after that `prefix`.
+    #[inline]
+    pub(super) fn is_null_word(&self, value: Value, prefix: &str) -> bool {
+        let prefix = if self.edition == Edition::First { "" } else { prefix };
+        let is_word = |text: &[u8]| {
+            let is_it = |word: &str| word.as_bytes() == text;
+            self.nulls.iter().any(|it| is_it(it) || it.strip_prefix(prefix).is_some_and(is_it))
+        };
+        match value {
+            Value::Text(text) => is_word(text),
+            Value::Integer(number) => is_word(number.to_string().as_bytes()),
+            Value::Float(_) | Value::Time(_) | Value::Null => false,
+        }
+    }
+
     #[cold]
-    fn fault(&self, field: usize, why: impl std::fmt::Display) -> String {
-        format!("`{}` {why}", self.fields[field])
+    pub(super) fn fault(&self, field: usize, why: impl std::fmt::Display) -> Malformed {
+        Malformed::new(format!("`{}` {why}", self.fields[field]))
     }
 }
 
@@ -243,7 +287,7 @@ impl Lapse {
     }
 
     #[inline]
-    fn until(&self, time: Value) -> Result<Timestamp, String> {
+    pub fn until(&self, time: Value) -> Result<Timestamp, String> {
         let time = match (self.nanoseconds.and_then(|unit| in_nanoseconds(time, unit)), time.time())
         {
             (Some(nanoseconds), _) => Some(Timestamp::rounded_up(nanoseconds))
@@ -283,104 +327,4 @@ fn in_nanoseconds(number: Value, unit: i128) -> Option<i128> {
         Value::Time(_) | Value::Null => return None,
     };
     Some(nanoseconds.clamp(0, i128::from(u64::MAX)))
-}
-
-impl Mapper<'_> {
-    /// Shows `each` sighting of an `event`, as a row of [`SIGHTING`]. The event is a function from a place among
-    /// the mapping's fields to a value. If it meets the condition, its other fields are put to the `judge`.
-    pub fn map<'v>(
-        &mut self,
-        event: impl Fn(usize) -> Value<'v>,
-        judge: impl FnOnce() -> Result<(), Malformed>,
-        mut each: impl FnMut(&[Value; 3]) -> Result<(), Malformed>,
-    ) -> Result<(), Malformed> {
-        let mapping = self.mapping;
-        let event = |field| mapping.or_null(event(field));
-        self.counts.events += 1;
-        let test = mapping.condition.as_ref().map_or(Ok(Some(true)), |it| it.test(&event));
-        let test = test.map_err(|Mismatch { column, wanted }| {
-            let why = format!(
-                "must be {wanted} for `--where`, not `{}`; if that means none, give it to `--null`",
-                event(column)
-            );
-            Malformed::new(mapping.fault(column, why))
-        });
-        if test? != Some(true) {
-            self.counts.filtered_out += 1;
-            return Ok(());
-        }
-        judge()?;
-        let until = match &mapping.lapse {
-            Some(lapse) => lapse
-                .until(event(lapse.field))
-                .map_err(|it| Malformed::new(mapping.fault(lapse.field, it)))?,
-            None => Timestamp::LAST_WRITABLE,
-        };
-        self.text.clear();
-        self.spans.clear();
-        for (place, id) in mapping.ids.iter().enumerate() {
-            let span = self.write(id, event(id.field))?;
-            self.missing[place] += u64::from(span.is_none());
-            self.spans.push(span);
-        }
-        for pair in &mapping.pairs {
-            if let [Some(from), Some(to)] = pair.map(|it| self.spans[it].clone()) {
-                each(&[
-                    Value::Text(&self.text[from]),
-                    Value::Text(&self.text[to]),
-                    Value::Time(until.into()),
-                ])?;
-                self.counts.sightings += 1;
-            }
-        }
-        Ok(())
-    }
-
-    #[inline]
-    fn write(&mut self, id: &Id, value: Value) -> Result<Option<Range<usize>>, Malformed> {
-        let start = self.text.len();
-        self.text.extend_from_slice(id.prefix.as_bytes());
-        match value {
-            Value::Null => return Ok(None),
-            Value::Integer(number) => write!(self.text, "{number}")?,
-            Value::Text(text) => self.text.extend_from_slice(text),
-            Value::Float(_) | Value::Time(_) => {
-                let why = format!(
-                    "must be text or a whole number, not `{value}`, which may have been rounded"
-                );
-                return Err(Malformed::new(self.mapping.fault(id.field, why)));
-            }
-        }
-        let whole = str::from_utf8(&self.text[start..]);
-        let whole =
-            whole.map_err(|_| Malformed::new(self.mapping.fault(id.field, "must be UTF-8")))?;
-        match self.vouched.doubt_about(whole) {
-            None => Ok(Some(start..self.text.len())),
-            Some(why) => {
-                let why = format!("may have no id, and if so give `--null '{value}'`: {why}");
-                Err(Malformed::doubt(self.mapping.fault(id.field, why)))
-            }
-        }
-    }
-
-    /// What has become of the events so far.
-    pub fn counts(&self) -> EventCounts {
-        let names = self.mapping.ids.iter().map(|it| self.mapping.fields[it.field].clone());
-        EventCounts {
-            missing_ids: names.zip(self.missing.clone()).collect(),
-            ..self.counts.clone()
-        }
-    }
-}
-
-impl EventCounts {
-    /// Counts those events too.
-    pub fn add(&mut self, other: &Self) {
-        self.events += other.events;
-        self.filtered_out += other.filtered_out;
-        self.sightings += other.sightings;
-        for (field, count) in &other.missing_ids {
-            *self.missing_ids.entry(field.clone()).or_default() += count;
-        }
-    }
 }

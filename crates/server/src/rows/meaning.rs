@@ -5,6 +5,8 @@
 //! - A text id is how some tool writes that there is none, or a number that has lost digits. Strangers would share it.
 //! - A column that is not read says that the row is deleted. It would be applied as a live one.
 //!
+//! People type anything, so in events and in feeds a column is judged only if its name says that a program fills it.
+//!
 //! Each cell is judged by itself and its column's name. So a verdict does not depend on the other rows, or
 //! on how they were cut into batches.
 
@@ -12,7 +14,8 @@ use std::collections::HashMap;
 
 use super::edition::Edition;
 use super::malformed::Malformed;
-use super::value::{Value, excerpt};
+use super::quoting::{excerpt, shell_name, shell_word};
+use super::value::Value;
 
 /// Vouches for every column, or every id.
 const ALL: &str = "*";
@@ -64,6 +67,32 @@ impl Vouched {
         })
     }
 
+    /// Whether it vouches for this id, or this word.
+    pub(super) fn has_id(&self, id: &[u8]) -> bool {
+        self.ids.iter().any(|it| it == ALL || it.as_bytes() == id)
+    }
+
+    /// Says why an `id` is in doubt, if it is to get this `prefix`, and begins with one of the `kinds` already.
+    #[inline]
+    pub fn doubt_about_kind<'k>(
+        &self,
+        prefix: &str,
+        id: &str,
+        kinds: impl IntoIterator<Item = &'k str>,
+    ) -> Option<String> {
+        let kind = &id[..memchr::memchr(b':', id.as_bytes()).filter(|_| !prefix.is_empty())?];
+        let whole = kinds.into_iter().any(|it| it == kind).then(|| format!("{prefix}{id}"))?;
+        let is_vouched = [id, &whole].iter().any(|it| self.has_id(it.as_bytes()));
+        (!is_vouched && self.edition != Edition::First).then(|| {
+            format!(
+                "has the kind `{kind}` already, and would become `{}`; leave one of the kinds out, or if that is the \
+                 real id, give `--allow-id {}` (`allow_id` over HTTP, `allow_ids` in Python)",
+                excerpt(whole.as_bytes()),
+                shell_word(id.as_bytes())
+            )
+        })
+    }
+
     /// Says why a text id is in doubt, if it is.
     #[inline]
     pub fn doubt_about(&self, id: &str) -> Option<String> {
@@ -80,16 +109,18 @@ impl Vouched {
             text if text.eq_ignore_ascii_case(b"false") || text.eq_ignore_ascii_case(b"true") => {
                 "is a truth value, as some tools write for none; leave such rows out"
             }
-            text if is_float(text) => {
+            text if is_float(text, self.edition) => {
                 "is a number written as a float, which may have lost digits; write ids as text"
             }
             _ => return None,
         };
         let word = if value.is_empty() { id } else { value };
-        (!self.ids.iter().any(|it| [ALL, id, value].contains(&it.as_str()))).then(|| {
+        (![id, value].iter().any(|it| self.has_id(it.as_bytes()))).then(|| {
             format!(
-                "`{id}` would join strangers, since it {fault}, or if it is a real id, give \
-                 `--allow-id '{word}'` (`allow_id` over HTTP, `allow_ids` in Python)"
+                "`{}` would join strangers, since it {fault}, or if it is a real id, give \
+                 `--allow-id {}` (`allow_id` over HTTP, `allow_ids` in Python)",
+                excerpt(id.as_bytes()),
+                shell_word(word.as_bytes())
             )
         })
     }
@@ -115,18 +146,22 @@ enum Role {
     Action,
     /// The kind of change. Some tools number those, and no two alike.
     Operation,
+    /// One of a program's few words, such as a status.
+    State,
+    /// Anything, even what people type.
     Unknown,
 }
 
 impl OtherColumn {
     /// `None` if the user has vouched for it.
     pub fn new(name: &str, vouched: &Vouched) -> Option<Self> {
-        (!vouched.has_column(name)).then(|| Self { name: name.into(), role: Role::of(name) })
+        let role = Role::of(name);
+        role.is_judged(name, vouched).then(|| Self { name: name.into(), role })
     }
 
     /// Whether a number, a time or a truth value in it could put a row in doubt. Text can in any column.
     pub fn has_telling_name(&self) -> bool {
-        self.role != Role::Unknown
+        !matches!(self.role, Role::State | Role::Unknown)
     }
 
     /// Fails if this `value` in it says that its row is deleted.
@@ -150,33 +185,50 @@ pub(super) struct FieldJudge(HashMap<Box<str>, Role>);
 
 impl FieldJudge {
     pub fn judge(&mut self, name: &str, value: Value, vouched: &Vouched) -> Result<(), Malformed> {
-        let role = self.0.get(name).copied().unwrap_or_else(|| {
+        self.role(name).judge(name, value, vouched)
+    }
+
+    /// Whether its `name` alone says that a field marks deleted rows. Tools begin their own with an underscore.
+    pub fn is_mark(&mut self, name: &str, vouched: &Vouched) -> bool {
+        let is_mark = match self.role(name) {
+            Role::Deletion => true,
+            Role::Liveness | Role::Count | Role::Action | Role::Operation => name.starts_with('_'),
+            Role::State | Role::Unknown => false,
+        };
+        is_mark && !vouched.has_column(name)
+    }
+
+    fn role(&mut self, name: &str) -> Role {
+        self.0.get(name).copied().unwrap_or_else(|| {
             let role = Role::of(name);
             if self.0.len() < MOST_ROLES.0 && name.len() <= MOST_ROLES.1 {
                 self.0.insert(name.into(), role);
             }
             role
-        });
-        role.judge(name, value, vouched)
+        })
     }
 }
 
-/// A row with a negative `delta` takes something back. A mark of deletion then only says so again.
+/// A row with a negative `delta`, or whose `op` is `delete`, takes something back. A mark of deletion then only says so again.
 pub(super) fn excuse<'a>(
     doubt: Malformed,
     columns: &[&str],
     value: impl Fn(usize) -> Value<'a>,
+    edition: Edition,
 ) -> Result<(), Malformed> {
-    let delta = columns.iter().position(|it| *it == "delta").and_then(|it| number(value(it)));
-    if delta.is_some_and(|it| it < 0.0) { Ok(()) } else { Err(doubt) }
+    let named = |name: &str| columns.iter().position(|it| *it == name).map(&value);
+    let deletes =
+        matches!(named("op"), Some(Value::Text(op)) if is_word_for_removal(op.trim_ascii()));
+    let subtracts = named("delta").and_then(number).is_some_and(|it| it < 0.0);
+    if subtracts || deletes && edition != Edition::First { Ok(()) } else { Err(doubt) }
 }
 
 #[cold]
 fn deleted(name: &str, value: Value) -> Malformed {
-    let (name, value) = (excerpt(name.as_bytes()), value.to_string());
+    let (word, name) = (shell_name(name), excerpt(name.as_bytes()));
     Malformed::doubt(format!(
         "its `{name}` is `{value}`, so it may be deleted, but it would be applied as a live row; leave such \
-         rows out, or if that column means nothing here, give `--ignore {name}` (`ignore` over HTTP and in \
+         rows out, or if that column means nothing here, give `--ignore {word}` (`ignore` over HTTP and in \
          Python)"
     ))
 }
@@ -221,13 +273,19 @@ impl Role {
             Self::Operation
         } else if ends(&["action", "change", "event"]) {
             Self::Action
+        } else if ends(&["status", "state", "type", "kind", "flag"]) || has(&["eventname", "cdc"]) {
+            Self::State
         } else {
             Self::Unknown
         }
     }
 
+    fn is_judged(self, name: &str, vouched: &Vouched) -> bool {
+        !(self == Self::Unknown && vouched.free_text || vouched.has_column(name))
+    }
+
     fn judge(self, name: &str, value: Value, vouched: &Vouched) -> Result<(), Malformed> {
-        match self.says_deleted(value) && !vouched.has_column(name) {
+        match self.says_deleted(value) && self.is_judged(name, vouched) {
             true => Err(deleted(name, value)),
             false => Ok(()),
         }
@@ -309,9 +367,32 @@ pub fn is_missing(text: &[u8]) -> bool {
         })
 }
 
-/// As in `7.10023E+15` or `12.0`. Hexadecimal ids such as `12e5` have neither a point nor a sign.
+/// Whether this is how a database or a data frame writes a null in CSV. Unlike `none`, it is seldom an ordinary value.
 #[inline]
-fn is_float(text: &[u8]) -> bool {
+pub(super) fn is_databases_null(text: &[u8]) -> bool {
+    matches!(
+        text.trim_ascii(),
+        b"\\N"
+            | b"\\\\N"
+            | b"NULL"
+            | b"null"
+            | b"Null"
+            | b"(null)"
+            | b"<null>"
+            | b"[NULL]"
+            | b"None"
+            | b"NA"
+            | b"<NA>"
+            | b"#N/A"
+            | b"NaN"
+            | b"nan"
+            | b"NaT"
+    )
+}
+
+/// As in `7.10023E+15`, `12.0` or `12.00`. Hexadecimal ids such as `12e5` have neither a point nor a sign.
+#[inline]
+fn is_float(text: &[u8], edition: Edition) -> bool {
     fn after_digits(text: &[u8]) -> Option<&[u8]> {
         let digits = text.iter().take_while(|it| it.is_ascii_digit()).count();
         (digits > 0).then(|| &text[digits..])
@@ -319,6 +400,13 @@ fn is_float(text: &[u8]) -> bool {
     let is_exponent = |text: &[u8]| after_digits(text).is_some_and(<[u8]>::is_empty);
     match after_digits(text.strip_prefix(b"-").unwrap_or(text)) {
         Some(b".0") => true,
+        // A decimal's zeros, as Java writes them too.
+        Some([b'.', zeros @ ..]) if zeros.len() > 1 && zeros.iter().all(|it| *it == b'0') => {
+            edition != Edition::First
+        }
+        Some([b'E', b'-', exponent @ ..]) if text.starts_with(b"0E") => {
+            edition != Edition::First && is_exponent(exponent)
+        }
         Some([b'e' | b'E', b'+', exponent @ ..]) => is_exponent(exponent),
         Some([b'.' | b',', fraction @ ..]) => matches!(
             after_digits(fraction),
@@ -401,7 +489,9 @@ mod tests {
     fn an_id_is_in_doubt_if_it_is_a_missing_value_or_a_float_unless_it_is_vouched_for() {
         let missing =
             ["\\N", "NULL", "(null)", "<NA>", "#N/A", "#REF!", "nan", "None", " ", "-", "false"];
-        for value in missing.into_iter().chain(["7.10023E+15", "7,1E15", "1e+16", "12.0"]) {
+        for value in
+            missing.into_iter().chain(["7.10023E+15", "7,1E15", "1e+16", "12.0", "7.00", "0E-10"])
+        {
             for id in [value.to_owned(), format!("device:{value}"), format!("ip:v4:{value}")] {
                 assert!(Vouched::default().doubt_about(&id).is_some(), "{id}");
                 let vouched = Vouched { ids: vec![value.into()], ..Vouched::default() };

@@ -17,7 +17,7 @@ impl Moment {
     }
 
     /// Reads a time as SQL does: a date, and perhaps a time of day, its seconds and a zone. With no zone it is in UTC.
-    pub(super) fn of(text: &str) -> Option<Self> {
+    pub(crate) fn of(text: &str) -> Option<Self> {
         let (date, rest) = text.split_once(['T', 't', ' ']).unwrap_or((text, "0:0"));
         let (year, month_and_day) = date.split_once('-').filter(|it| it.0.len() == 4)?;
         let (month, day) = month_and_day.split_once('-')?;

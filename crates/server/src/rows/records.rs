@@ -6,8 +6,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use tidewater_ledger::Timestamp;
 
+use super::counts::EventCounts;
 use super::malformed::Malformed;
-use super::mapping::EventCounts;
 use super::meaning::{self, Vouched};
 use super::row::{Fields, Invalid, Row};
 use super::value::Value;
@@ -73,7 +73,8 @@ impl Records {
         let Reading { kinds, vouched, .. } = reading;
         let row =
             read_row::<T>(Context { kinds, vouched: Some(vouched) }, &value).and_then(|row| {
-                judge().or_else(|doubt| meaning::excuse(doubt, T::COLUMNS, &value))?;
+                judge()
+                    .or_else(|doubt| meaning::excuse(doubt, T::COLUMNS, &value, vouched.edition))?;
                 encode(&row, &mut self.bytes)
             });
         row.map_err(|it| it.in_row(self.rows + 1))?;

@@ -2,10 +2,13 @@
 
 use std::marker::PhantomData;
 
+use super::counts::Remarks;
+use super::edition::Edition;
 use super::header::Wanted;
 use super::json::JsonRow;
 use super::malformed::Malformed;
-use super::mapping::{Mapper, Mapping};
+use super::mapper::Mapper;
+use super::mapping::Mapping;
 use super::meaning::Vouched;
 use super::records::{Context, Encode, Reading, Records};
 use super::row::Row;
@@ -15,6 +18,8 @@ use super::value::Value;
 const MAX_MAPPED_BYTES: usize = 32 << 20;
 
 pub(super) trait Sink {
+    const TAKES_EVENTS: bool;
+
     fn reading(&self) -> Reading<'_>;
 
     /// The columns that it reads.
@@ -26,6 +31,9 @@ pub(super) trait Sink {
         value: impl Fn(usize) -> Value<'a>,
         judge: impl FnOnce() -> Result<(), Malformed>,
     ) -> Result<(), Malformed>;
+
+    /// Takes the line that this `row` has read.
+    fn take_json(&mut self, row: &JsonRow) -> Result<(), Malformed>;
 
     /// The size of the records so far.
     fn bytes(&self) -> usize;
@@ -58,6 +66,8 @@ impl<'r, T> Plain<'r, T> {
 }
 
 impl<T: Row> Sink for Plain<'_, T> {
+    const TAKES_EVENTS: bool = false;
+
     fn reading(&self) -> Reading<'_> {
         self.reading
     }
@@ -75,23 +85,60 @@ impl<T: Row> Sink for Plain<'_, T> {
         self.records.push::<T>(self.reading, value, judge)
     }
 
+    fn take_json(&mut self, row: &JsonRow) -> Result<(), Malformed> {
+        let vouched = self.reading.vouched;
+        row.refuse_flaws()
+            .and_then(|()| self.take(|column| row.value(column), || row.judge(vouched)))
+    }
+
     fn bytes(&self) -> usize {
         self.records.bytes.len()
     }
 }
 
 impl<'r> Mapped<'r> {
-    pub fn new(encode: Encode, mapping: &'r Mapping, reading: Reading<'r>) -> Self {
-        let (mapper, taken) = (mapping.mapper(reading.vouched), Vouched::everything());
+    pub fn new(
+        encode: Encode,
+        mapping: &'r Mapping,
+        mapper: Mapper<'r>,
+        reading: Reading<'r>,
+    ) -> Self {
+        let taken = Vouched::everything();
         Self { encode, mapping, mapper, reading, taken, events: 0, records: Records::default() }
     }
 
-    pub fn finish(self) -> Records {
-        Records { events: Some(self.mapper.counts()), ..self.records }
+    pub fn finish(self) -> (Records, Remarks) {
+        (Records { events: Some(self.mapper.counts()), ..self.records }, self.mapper.remarks())
+    }
+
+    /// Has `map` give one event to the mapper.
+    #[inline]
+    fn add(
+        &mut self,
+        map: impl FnOnce(
+            &mut Mapper,
+            &mut dyn FnMut(&[Value; 3]) -> Result<(), Malformed>,
+        ) -> Result<(), Malformed>,
+    ) -> Result<(), Malformed> {
+        self.reading.go_on()?;
+        self.events += 1;
+        let mapped = map(&mut self.mapper, &mut |row| {
+            let context = Context { kinds: self.reading.kinds, vouched: Some(&self.taken) };
+            (self.encode)(context, row, &mut self.records.bytes).map(|()| self.records.rows += 1)
+        });
+        mapped.map_err(|it| it.in_row(self.events))?;
+        match self.bytes() {
+            ..=MAX_MAPPED_BYTES => Ok(()),
+            _ => Err(Malformed::new(
+                "the events give over 32 MiB of sightings; send fewer in each batch",
+            )),
+        }
     }
 }
 
 impl Sink for Mapped<'_> {
+    const TAKES_EVENTS: bool = true;
+
     fn reading(&self) -> Reading<'_> {
         self.reading
     }
@@ -105,20 +152,12 @@ impl Sink for Mapped<'_> {
         value: impl Fn(usize) -> Value<'a>,
         judge: impl FnOnce() -> Result<(), Malformed>,
     ) -> Result<(), Malformed> {
-        self.reading.go_on()?;
-        self.events += 1;
-        let mapped = self.mapper.map(value, judge, |row| {
-            self.records.rows += 1;
-            let context = Context { kinds: self.reading.kinds, vouched: Some(&self.taken) };
-            (self.encode)(context, row, &mut self.records.bytes)
-        });
-        mapped.map_err(|it| it.in_row(self.events))?;
-        match self.bytes() {
-            ..=MAX_MAPPED_BYTES => Ok(()),
-            _ => Err(Malformed::new(
-                "the events give over 32 MiB of sightings; send fewer in each batch",
-            )),
-        }
+        self.add(|mapper, each| mapper.map(value, judge, each))
+    }
+
+    fn take_json(&mut self, row: &JsonRow) -> Result<(), Malformed> {
+        let vouched = self.reading.vouched;
+        self.add(|mapper, each| mapper.map_json(row, |_| None, || row.judge(vouched), each))
     }
 
     fn bytes(&self) -> usize {
@@ -126,27 +165,19 @@ impl Sink for Mapped<'_> {
     }
 }
 
-/// Reads JSON lines. A line may lack any field, but each of the `needed` ones must be in some line.
-pub(super) fn read_json(
-    body: &[u8],
-    sink: &mut impl Sink,
-    mut needed: Vec<usize>,
-) -> Result<(), Malformed> {
-    let names = Vec::from_iter(sink.wanted().columns.into_iter().flat_map(|it| it.names));
-    let (mut row, vouched, mut has_rows) =
-        (JsonRow::new(&names), sink.reading().vouched.clone(), false);
+/// Reads JSON lines.
+pub(super) fn read_json(body: &[u8], sink: &mut impl Sink) -> Result<(), Malformed> {
+    let wanted = sink.wanted();
+    let names = Vec::from_iter(wanted.columns.iter().flat_map(|it| it.names.clone()));
+    let mut row = JsonRow::new(&names, Edition::Current);
     for (number, line) in (1..).zip(body.split(|&it| it == b'\n')) {
         if row.read(line).map_err(|it| it.in_line(number))? {
-            needed.retain(|&it| !row.has(it));
-            has_rows = true;
-            sink.take(|column| row.value(column), || row.judge(&vouched))
-                .map_err(|it| it.in_line(number))?;
+            let has = |name: &str| row.fields().any(|it| it.0.eq_ignore_ascii_case(name));
+            let is_ignored =
+                |name: &str| has(name) && !names.iter().any(|it| it.eq_ignore_ascii_case(name));
+            let taken = wanted.refuse_any(is_ignored).and_then(|()| sink.take_json(&row));
+            taken.map_err(|it| it.in_line(number))?;
         }
     }
-    match needed.first().filter(|_| has_rows) {
-        Some(&field) => {
-            Err(Malformed::new(format!("no line has the field `{}`, even as a null", names[field])))
-        }
-        None => Ok(()),
-    }
+    Ok(())
 }

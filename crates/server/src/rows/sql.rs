@@ -4,6 +4,7 @@
 //! values. A cell is read as what it is compared with, so CSV, which has no types, answers as Parquet does.
 
 mod evaluate;
+mod first;
 mod parse;
 #[cfg(test)]
 mod tests;

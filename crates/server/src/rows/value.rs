@@ -1,10 +1,12 @@
 //! One field of a row, in any format.
 
+use std::cmp::Ordering;
 use std::fmt;
 
 use tidewater_ledger::Timestamp;
 
 use super::moment::Moment;
+use super::quoting::excerpt;
 use super::row::Invalid;
 
 /// A field as its format holds it, before the job says what it wants.
@@ -36,6 +38,25 @@ impl fmt::Display for Value<'_> {
 }
 
 impl Value<'_> {
+    /// An event's float of 32 bits, as the decimal that it is written as. Widened as a number, 0.7 would be less than 0.7.
+    pub fn of_single(number: f32) -> Self {
+        Self::Float(number.to_string().parse().unwrap_or(f64::NAN))
+    }
+
+    /// By their bytes. A whole number has only one spelling, so it may count as text.
+    pub(super) fn compare_as_text(self, other: Value) -> Option<Ordering> {
+        match (self, other) {
+            (Value::Text(one), Value::Text(other)) => Some(one.cmp(other)),
+            (Value::Integer(one), Value::Text(other)) => {
+                Some(one.to_string().as_bytes().cmp(other))
+            }
+            (Value::Text(_), Value::Integer(_)) => {
+                other.compare_as_text(self).map(Ordering::reverse)
+            }
+            _ => None,
+        }
+    }
+
     /// The truth value that it is, as a job reads it.
     #[inline]
     pub fn truth(self) -> Option<bool> {
@@ -80,9 +101,4 @@ impl Value<'_> {
             Value::Null => format!("must be {wanted}, not null"),
         })
     }
-}
-
-pub(super) fn excerpt(text: &[u8]) -> String {
-    let more = if text.len() > 60 { "…" } else { "" };
-    format!("{}{more}", String::from_utf8_lossy(&text[..text.len().min(60)]))
 }

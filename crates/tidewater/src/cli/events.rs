@@ -1,13 +1,12 @@
 //! The options that map events to sightings, and what a command says of the result.
 
-use anyhow::{Result, bail};
 use bytesize::ByteSize;
 use indicatif::HumanCount;
 use serde_json::json;
 
 use crate::Timestamp;
 use crate::load::{Findings, Tally};
-use crate::rows::{EventRules, Mapping};
+use crate::rows::{EventRules, printable, shell_word};
 
 /// A cluster refuses input well before its memory is full, so that it can survive a failure.
 const BUDGET_PER_USE: u64 = 3;
@@ -31,7 +30,7 @@ pub struct EventOptions {
     /// Take only the events that meet this condition in SQL, such as "status = 'ok' AND cents > 0"
     #[arg(long = "where", value_name = "CONDITION", requires = "link")]
     condition: Option<String>,
-    /// How a missing value is written, besides as an empty cell. May be repeated
+    /// How a missing id is written, besides as an empty cell. KIND:WORD is only for ids of that kind. May be repeated
     #[arg(long, value_name = "WORD", requires = "link", allow_hyphen_values = true)]
     null: Vec<String>,
 }
@@ -48,16 +47,6 @@ impl EventOptions {
             condition,
             nulls,
         })
-    }
-}
-
-/// Fails if the mapping seems not to fit the events of a whole command.
-pub(super) fn refuse_misfit(mapping: &Mapping, tally: &Tally) -> Result<()> {
-    match tally.lacking(mapping).next() {
-        Some(field) => {
-            bail!("nothing was sent, because no event has the field `{field}`, even as a null")
-        }
-        None => Ok(()),
     }
 }
 
@@ -79,11 +68,11 @@ pub(super) fn dry_run(
 ) -> (serde_json::Value, String) {
     let mut json = json!(found);
     (json["first"], json["counts"]) = (json!(first), json!(tally.counts));
+    let in_doubt = &tally.remarks.doubted_ids;
+    json["ids_in_doubt"] = json!(in_doubt);
     let about = if found.is_exact { "" } else { "about " };
     let mut lines = vec!["The first sightings, as from,to,until:".to_owned()];
-    lines.extend(
-        first.iter().map(|it| format!("  {}", it.escape_debug().to_string().replace("\\\"", "\""))),
-    );
+    lines.extend(first.iter().map(|it| format!("  {}", printable(it))));
     lines.push(format!("{tally}."));
     lines.push(format!(
         "{} sightings have lapsed. The others link {about}{} pairs of {about}{} ids.",
@@ -94,18 +83,23 @@ pub(super) fn dry_run(
     if !found.likely_placeholders.is_empty() {
         lines.push("Likely placeholders, which `--null` would leave out:".into());
         let line = |(id, count): &(String, u64)| {
-            format!("  {id:?} is linked to {about}{} ids", HumanCount(*count))
+            format!(
+                "  {} is linked to {about}{} ids",
+                shell_word(id.as_bytes()),
+                HumanCount(*count)
+            )
         };
         lines.extend(found.likely_placeholders.iter().map(line));
     }
-    if !found.ids_in_doubt.is_empty() {
+    if !in_doubt.is_empty() {
         lines.push(
-            "Missing values or rounded numbers, each of which needs `--null` or `--allow-id`:"
+            "Ids in doubt, such as missing values, each of which needs `--null` or `--allow-id`:"
                 .into(),
         );
-        let line =
-            |(id, count): (&String, &u64)| format!("  {id} is in {} sightings", HumanCount(*count));
-        lines.extend(found.ids_in_doubt.iter().map(line));
+        let line = |(id, count): (&String, &u64)| {
+            format!("  {} is in {} events", shell_word(id.as_bytes()), HumanCount(*count))
+        };
+        lines.extend(in_doubt.iter().map(line));
     }
     lines.push(format!(
         "With text ids, each replica would use about {} for these, and so needs a budget of {}.",

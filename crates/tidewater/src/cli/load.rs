@@ -82,6 +82,18 @@ pub struct Load {
     keys: KeyOptions,
     #[command(flatten)]
     events: EventOptions,
+    /// Fields of JSON events that are spelt right, though a whole file may lack them
+    #[arg(
+        long,
+        value_name = "FIELD,…",
+        value_delimiter = ',',
+        requires = "link",
+        help_heading = "Events"
+    )]
+    may_lack: Vec<String>,
+    /// Leave out the links of an event's bad id, and count it, in place of refusing the files
+    #[arg(long, requires = "link", help_heading = "Events")]
+    skip_bad_ids: bool,
     /// Send nothing, and ask no cluster. Show the first links, the counts, likely placeholders and the memory needed
     #[arg(long, requires = "link", conflicts_with_all = ["abandon", "abandon_replay"], help_heading = "Events")]
     dry_run: bool,
@@ -89,7 +101,12 @@ pub struct Load {
 
 impl Load {
     pub(super) fn run(self, job: &Job) -> Result<()> {
-        let mapping = self.events.rules().map(|it| Mapping::new(&it)).transpose()?;
+        let mapping = self
+            .events
+            .rules()
+            .map(|it| Mapping::new(&it)?.may_lack(&self.may_lack))
+            .transpose()?;
+        let mapping = mapping.map(|it| it.skipping_bad_ids(self.skip_bad_ids));
         if self.dry_run {
             return self.dry_run(job, mapping);
         }
@@ -145,8 +162,7 @@ impl Load {
     fn dry_run(&self, job: &Job, mapping: Option<Mapping>) -> Result<()> {
         let any_text = Ids::Text { kinds: Vec::new() };
         let ids = if job.for_ids(&any_text).is_ok() { any_text } else { Ids::Numbers };
-        let (columns, survey) =
-            (self.columns(job, &ids, mapping)?, Survey::new(self.now(), self.vouched()));
+        let (columns, survey) = (self.columns(job, &ids, mapping)?, Survey::new(self.now()));
         let files =
             self.check(Source::all(&self.files)?, &columns, &Earlier::default(), Some(&survey))?;
         let first =
@@ -157,8 +173,8 @@ impl Load {
         let (json, words) = events::dry_run(&first, &tally(&files), &found);
         self.print(json, words)?;
         ensure!(
-            found.ids_in_doubt.is_empty(),
-            "a load would be refused, since some ids would join strangers"
+            tally(&files).remarks.doubted_ids.is_empty(),
+            "a load would be refused, since some ids are in doubt"
         );
         Ok(())
     }
@@ -198,8 +214,7 @@ impl Load {
                 format!("{skipped} files are passed over, as empty or no part of a table")
             }),
         );
-        if let Some(mapping) = &columns.mapping {
-            events::refuse_misfit(mapping, &tally(&files))?;
+        if columns.mapping.is_some() {
             notes.extend(events::warning(&tally(&files), self.now()));
         } else if columns.input_name == "sightings" && have_lapsed(&files, self.now()) {
             notes.insert(

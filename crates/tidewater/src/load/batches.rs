@@ -128,6 +128,27 @@ impl<'a, F: FnMut(Vec<u8>, u64) -> Result<()>> Batcher<'a, F> {
         Ok(())
     }
 
+    /// Every reply writes an id with its kind, and so do the files that people make of those.
+    #[inline]
+    fn refuse_second_kind(&self, values: &[Value]) -> Result<(), Malformed> {
+        for (place, prefix) in self.columns.prefixes.iter().enumerate() {
+            if let (Some(prefix), Value::Text(id)) = (prefix, values[place])
+                && let Ok(id) = str::from_utf8(id)
+                && let Some(why) = self.vouched.doubt_about_kind(
+                    prefix,
+                    id,
+                    self.columns.kinds.iter().map(|it| &**it),
+                )
+            {
+                return Err(Malformed::new(format!(
+                    "the id for `{}` {why}",
+                    self.input.columns()[place]
+                )));
+            }
+        }
+        Ok(())
+    }
+
     /// The place of the delta and its value, if it comes from a column of another name, such as `sum`.
     fn sum(&self, header: &Header, values: &[Value]) -> Option<(usize, i128)> {
         let place = self.delta?;
@@ -233,6 +254,7 @@ impl<F: FnMut(Vec<u8>, u64) -> Result<()>> EachRow for Batcher<'_, F> {
             self.defaults.judge_folders().or_else(|doubt| self.excuse(doubt, header, value))?;
         }
         let values = with_defaults(self.defaults, header, value);
+        self.refuse_second_kind(&values)?;
         let ids = with_kinds(&self.columns.prefixes, &values);
         let mut values = replaced(values, &ids);
         let mut record = std::mem::take(&mut self.record);

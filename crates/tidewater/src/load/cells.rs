@@ -2,7 +2,9 @@
 
 use anyhow::Result;
 use arrow_array::cast::AsArray;
-use arrow_array::{ArrayRef, BinaryArray, BinaryViewArray, Float64Array, Int64Array, UInt64Array};
+use arrow_array::{
+    ArrayRef, BinaryArray, BinaryViewArray, Float32Array, Float64Array, Int64Array, UInt64Array,
+};
 use arrow_buffer::NullBuffer;
 use arrow_cast::cast;
 use arrow_schema::{DataType, TimeUnit};
@@ -18,6 +20,7 @@ pub struct Cells {
 enum Values {
     Signed(Int64Array),
     Unsigned(UInt64Array),
+    Single(Float32Array),
     Float(Float64Array),
     /// With the nanoseconds in each unit.
     Time(Int64Array, i128),
@@ -31,10 +34,7 @@ impl Cells {
             DataType::Int64 => Values::Signed(column.as_primitive().clone()),
             DataType::UInt64 => Values::Unsigned(column.as_primitive().clone()),
             DataType::Float64 => Values::Float(column.as_primitive().clone()),
-            // Widened as a number, the float 0.1 would no longer equal 0.1.
-            DataType::Float32 => {
-                return Self::of(&cast(&cast(column, &DataType::Utf8)?, &DataType::Float64)?);
-            }
+            DataType::Float32 => Values::Single(column.as_primitive().clone()),
             DataType::Binary => Values::Text(column.as_binary().clone()),
             DataType::Utf8 => Values::Text(column.as_string::<i32>().clone().into()),
             DataType::Utf8View => Values::Views(column.as_string_view().clone().to_binary_view()),
@@ -47,6 +47,7 @@ impl Cells {
                 };
                 Values::Time(cast(column, &DataType::Int64)?.as_primitive().clone(), nanoseconds)
             }
+            DataType::Dictionary(_, values) => return Self::of(&cast(column, values)?),
             _ => return Self::of(&plain(column)?),
         };
         Ok(Self { nulls: column.logical_nulls(), values })
@@ -60,6 +61,7 @@ impl Cells {
         match &self.values {
             Values::Signed(it) => Value::Integer(it.value(row).into()),
             Values::Unsigned(it) => Value::Integer(it.value(row).into()),
+            Values::Single(it) => Value::of_single(it.value(row)),
             Values::Float(it) => Value::Float(it.value(row)),
             Values::Time(it, unit) => Value::Time(Moment(i128::from(it.value(row)) * unit)),
             Values::Text(it) => Value::Text(it.value(row)),

@@ -153,7 +153,7 @@ impl CheckedFile {
         })
     }
 
-    /// The same for a file of events. A `survey` is shown its sightings, and judges their ids.
+    /// The same for a file of events. A `survey` is shown its sightings, even those of ids in doubt.
     pub fn check_events(
         source: &Source,
         (columns, mapping): (&Columns, &Mapping),
@@ -164,14 +164,11 @@ impl CheckedFile {
     ) -> Result<Self> {
         let (file, copy) = open(source, progress)?;
         let (mut batches, mut rows, mut sample) = (Vec::new(), 0, Vec::new());
-        let ids =
-            if survey.is_some() { Vouched::everything().ids } else { columns.vouched.ids.clone() };
-        let (vouched, folders) =
-            (Vouched { ids, ..columns.vouched.clone() }, Folders::of(&source.path));
+        let folders = Folders::of(&source.path);
         let sightings = Sightings {
             survey,
             input: Some(&columns.input),
-            ..sightings(columns, mapping, &vouched, &folders)
+            ..sightings(columns, mapping, &columns.vouched, &folders)
         };
         let (tally, ending) = sightings.read(file, progress, |batch, its_rows| {
             if batches.is_empty() {
@@ -225,7 +222,7 @@ impl CheckedFile {
         };
         let progress = ProgressBar::hidden();
         if let Some(mapping) = &columns.mapping {
-            let (vouched, folders) = (Vouched::everything(), Folders::of(&self.path));
+            let (vouched, folders) = (mapping.again(&columns.vouched), Folders::of(&self.path));
             sightings(columns, mapping, &vouched, &folders).read(file, &progress, give)?;
         } else {
             let batcher = Batcher::new(columns, &self.defaults, Sketch::default(), give);
@@ -278,7 +275,7 @@ fn sightings<'a>(
 ) -> Sightings<'a> {
     Sightings {
         mapping,
-        input: None,
+        input: mapping.skips_bad_ids().then_some(&columns.input),
         vouched,
         folders,
         escape: columns.wanted.escape,

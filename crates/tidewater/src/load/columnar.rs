@@ -12,7 +12,7 @@ use arrow_schema::{DataType, Schema};
 
 use super::defaults::StandIns;
 use super::events::Sampler;
-use crate::rows::{Header, Malformed, OtherColumn, Value, Vouched, Wanted};
+use crate::rows::{Header, Malformed, OtherColumn, Value, Vouched, Wanted, printable};
 
 pub const ROWS_AT_ONCE: usize = 4096;
 
@@ -72,7 +72,8 @@ pub fn read(
     for start in (0..batch.num_rows()).step_by(ROWS_AT_ONCE) {
         let batch = batch.slice(start, ROWS_AT_ONCE.min(batch.num_rows() - start));
         let column = |at: usize| {
-            plain(batch.column(at)).with_context(|| format!("column `{}`", header.names[at]))
+            plain(batch.column(at))
+                .with_context(|| format!("column `{}`", printable(&header.names[at])))
         };
         let columns = header.positions.iter().map(|at| at.map(column).transpose());
         let columns = columns.collect::<Result<Vec<_>>>()?;
@@ -194,6 +195,14 @@ pub fn plain(column: &ArrayRef) -> Result<ArrayRef> {
             cast(&cast(&cast(column, &DataType::Int64)?, &in_utc)?, &DataType::Utf8View)?
         }
         DataType::FixedSizeBinary(16) => {
+            let cells = || column.as_fixed_size_binary().iter().flatten();
+            let mut texts = cells().filter_map(as_padded_text);
+            if let Some(text) = texts.next().filter(|_| 2 * (texts.count() + 1) > cells().count()) {
+                bail!(
+                    "has 16 bytes, as a UUID does, but `{}` is text; write it as a string",
+                    printable(text)
+                );
+            }
             let uuid = |bytes| uuid::Uuid::from_slice(bytes).expect("it has 16 bytes").to_string();
             Arc::new(StringViewArray::from_iter(
                 column.as_fixed_size_binary().iter().map(|it| it.map(uuid)),
@@ -213,6 +222,12 @@ pub fn plain(column: &ArrayRef) -> Result<ArrayRef> {
         DataType::Struct(_) => bail!("has fields of its own, which only `--link` reads"),
         other => bail!("must hold numbers, text or times, not {other}"),
     })
+}
+
+/// The text in some `bytes` that may end with zeros, as in ClickHouse's `FixedString`. No standard UUID is such.
+fn as_padded_text(bytes: &[u8]) -> Option<&str> {
+    let text = str::from_utf8(bytes).ok()?.trim_end_matches('\0');
+    (!text.is_empty() && !text.contains(char::is_control)).then_some(text)
 }
 
 /// Unlike a float, a decimal such as 11.00 is exactly a whole number.

@@ -5,7 +5,7 @@ use anyhow::{Context, Result, bail, ensure};
 use super::defaults::{DELTA, SUM, has_default};
 use super::keyed::{KEYED_LINKS, Keying, READ_AS_THEY_ARE};
 use crate::Job;
-use crate::rows::{Ids, Input, Mapping, Vouched, Wanted, WantedColumn};
+use crate::rows::{Edition, Ids, Input, Mapping, Vouched, Wanted, WantedColumn};
 
 /// The input that is loaded if none is named, in a job that has several.
 const USUAL_INPUT: &str = "links";
@@ -24,6 +24,8 @@ pub struct Columns {
     pub keying: Option<Keying>,
     /// For each of the input's columns, the `KIND:` that goes before its ids, if any.
     pub(super) prefixes: Vec<Option<String>>,
+    /// Those kinds, and the cluster's.
+    pub(super) kinds: Vec<String>,
     /// The user's word that even a very large sum counts changes.
     pub allows_large_sums: bool,
 }
@@ -91,6 +93,7 @@ impl Columns {
         Ok(Self {
             input_name: input_name.into(),
             prefixes: vec![None; input.columns().len()],
+            kinds: Vec::new(),
             input,
             wanted: wanted.allowing(&vouched),
             vouched,
@@ -109,7 +112,11 @@ impl Columns {
     ) -> Result<Self> {
         let columns = Self::new(job, chosen.or(Some(INPUT_OF_EVENTS)), &[], Vouched::default())?;
         columns.input.check_mapping(&mapping)?;
-        Ok(Self { mapping: Some(mapping), vouched, ..columns })
+        Ok(Self {
+            mapping: Some(mapping),
+            vouched: vouched.with_free_text(Edition::Current),
+            ..columns
+        })
     }
 
     /// Whether a row that is applied twice does no more than once, so that files may overlap.
@@ -126,7 +133,10 @@ impl Columns {
             let mut column = all.remove(place).1;
             if ["op", "until"].contains(&name) && column.names == [name] {
                 column.is_optional = true;
-                column.names.retain(|it| !self.vouched.has_column(it));
+                // `*` stands only for columns that are not read.
+                column.names.retain(|_| {
+                    !self.vouched.columns.iter().any(|it| it.trim().eq_ignore_ascii_case(name))
+                });
             }
             self.wanted.columns.push(column);
         }
@@ -161,6 +171,8 @@ impl Columns {
             "`--kinds` needs a cluster with `--ids text`, since a number has no kind"
         );
         let kinds = by_column(&self.input_name, &self.input, "--kinds", "KIND", kinds)?;
+        self.kinds =
+            kinds.iter().flatten().map(|&it| it.into()).chain(ids.kinds().to_vec()).collect();
         self.prefixes = kinds.into_iter().map(|kind| kind.map(|it| format!("{it}:"))).collect();
         Ok(())
     }

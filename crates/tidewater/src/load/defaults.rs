@@ -9,7 +9,9 @@ use std::path::Path;
 use anyhow::{Error, Result, anyhow, ensure};
 
 use super::folders::{Folders, Partition};
-use crate::rows::{Header, Malformed, Value, Vouched, Wanted, WantedColumn, is_missing};
+use crate::rows::{
+    Header, Malformed, Value, Vouched, Wanted, WantedColumn, is_missing, printable, shell_name,
+};
 
 pub const DELTA: &str = "delta";
 /// What an export has in its place.
@@ -154,6 +156,12 @@ impl StandIns {
         self.0.retain_mut(fits);
     }
 
+    /// Puts the `earlier` ones, of the header's first so many `columns`, in place of its own.
+    pub fn go_on_from(&mut self, earlier: Self, columns: usize) {
+        self.0.retain(|it| it.at >= columns);
+        self.0.splice(..0, earlier.0);
+    }
+
     /// Once all rows have been seen, fails if one is left that contradicts the default.
     pub fn refuse_any(&self) -> Result<()> {
         self.0.iter().find(|it| it.has_opposite).map_or(Ok(()), |it| Err(it.refusal()))
@@ -191,12 +199,13 @@ impl StandIn {
     }
 
     fn refusal(&self) -> Error {
-        let (Optional { column, default, .. }, name) = (self.missing, self.name.escape_debug());
+        let (Optional { column, default, .. }, name) = (self.missing, printable(&self.name));
+        let word = shell_name(&self.name);
         anyhow!(
             "it has no column `{column}`, so every row would get {default}, but its `{name}` may say \
-             otherwise; if that holds just what `{column}` would, give `--columns {column}={name}`; if \
+             otherwise; if that holds just what `{column}` would, give `--columns {column}={word}`; if \
              it says the opposite, add a column `{column}`; and if the default is right, give \
-             `--ignore {name}`"
+             `--ignore {word}`"
         )
     }
 }

@@ -2,10 +2,14 @@
 
 use std::io::{BufRead, Read};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use foldhash::HashSet;
 
 use super::columnar::EachRow;
-use crate::rows::{END, Header, JsonRow, MAX_ROW_BYTES, Malformed, Value, Wanted};
+use crate::rows::{END, Edition, Header, JsonRow, MAX_ROW_BYTES, Malformed, Value, Wanted};
+
+/// The names of any more fields are judged whenever they appear, but not remembered.
+const MOST_FIELDS: usize = 256;
 
 /// Cuts a text into runs of whole lines.
 pub struct Lines<R> {
@@ -41,46 +45,92 @@ impl<R: BufRead> Lines<R> {
     }
 }
 
-/// Shows `each` row of an input. The first line's fields stand for a header. Also says whether the end is marked.
+/// Shows `each` row of an input. A field joins the header on whichever line it first appears. Also says whether the
+/// end is marked.
 pub fn read(
     text: impl BufRead,
     wanted: &Wanted,
     each: &mut impl EachRow,
 ) -> Result<(Header, bool)> {
     let names = Vec::from_iter(wanted.columns.iter().flat_map(|it| it.names.clone()));
-    let (mut lines, mut row) = (Lines::new(text), JsonRow::new(&names));
-    // With it, the place among the `names` of each column that it has.
-    let mut first: Option<(Header, Vec<Option<usize>>)> = None;
+    let (mut lines, mut row) = (Lines::new(text), JsonRow::new(&names, Edition::Current));
+    let mut fields = Fields::default();
     while let Some((number, run)) = lines.next(1 << 20)? {
         for (number, line) in (number..).zip(run.split(|&it| it == b'\n')) {
             if !row.read(line).map_err(|it| it.in_line(number))? {
                 continue;
             }
-            if first.is_none() {
-                let header = wanted.find(row.fields().map(|it| it.0.as_bytes()))?;
-                each.begin(&header)?;
-                let place = |at: usize| {
-                    names.iter().position(|it| it.eq_ignore_ascii_case(&header.names[at]))
-                };
-                let places = header.positions.iter().map(|it| it.and_then(place)).collect();
-                first = Some((header, places));
-            }
-            let (header, places) = first.as_ref().expect("it has been set");
-            if let Some(new) =
-                (0..names.len()).find(|&it| row.has(it) && !places.contains(&Some(it)))
-            {
-                let why = format!(
-                    "has `{}`, but the first line has not; give it in all or none",
-                    names[new]
-                );
-                return Err(Malformed::new(why).in_line(number).into());
-            }
-            take(&row, header, places, each).map_err(|it| it.in_line(number))?;
+            row.refuse_flaws().map_err(|it| it.in_line(number))?;
+            fields.add(&row, (wanted, &names), each).with_context(|| format!("line {number}"))?;
+            take(&row, &fields.header, &fields.places, each).map_err(|it| it.in_line(number))?;
             each.flush()?;
         }
     }
-    let header = first.map(|it| it.0).ok_or_else(|| Malformed::new("it has no rows"))?;
-    Ok((header, lines.is_marked))
+    ensure!(!fields.places.is_empty(), "it has no rows");
+    Ok((fields.header, lines.is_marked))
+}
+
+/// The fields that the lines so far have had.
+#[derive(Default)]
+struct Fields {
+    header: Header,
+    /// The header's names, in lower case.
+    known: HashSet<String>,
+    /// For each wanted column that the header has, its place among all the names that it may have.
+    places: Vec<Option<usize>>,
+}
+
+impl Fields {
+    /// Has `each` judge those that are new in this `row`.
+    fn add(
+        &mut self,
+        row: &JsonRow,
+        (wanted, names): (&Wanted, &[String]),
+        each: &mut impl EachRow,
+    ) -> Result<()> {
+        let (before, is_first) = (self.header.names.len(), self.places.is_empty());
+        let mut all = Vec::new();
+        for (at, (name, _)) in row.fields().enumerate() {
+            // Most lines are like the first. A field that is vouched for may be one of countless keys of a map.
+            let is_wanted = || names.iter().any(|it| it.eq_ignore_ascii_case(name));
+            let is_new = self.header.names.get(at).is_none_or(|it| it != name)
+                && (is_first || !each.vouched().has_column(name) || is_wanted())
+                && self.known.insert(name.to_ascii_lowercase());
+            all.extend(is_new.then_some(name));
+        }
+        if all.is_empty() && !is_first {
+            return Ok(());
+        }
+        all.splice(..0, self.header.names.iter().map(String::as_str));
+        let header = wanted.find(all.iter().map(|it| it.as_bytes()))?;
+        for (column, at) in header.positions.iter().enumerate().filter(|_| !is_first) {
+            // A missing `until` is a null, but any other column has had a default in the lines before.
+            if let Some(name) = at.filter(|&it| it >= before).map(|it| &header.names[it]) {
+                let is_until = wanted.columns[column].names == ["until"];
+                ensure!(
+                    is_until,
+                    "it has `{name}`, but the first line has not; give it in all or none"
+                );
+            }
+        }
+        let earlier = std::mem::take(each.stand_ins());
+        each.begin(&header)?;
+        if header.names.len() > MOST_FIELDS && !is_first {
+            *each.stand_ins() = earlier;
+            all[before..].iter().for_each(|it| _ = self.known.remove(&it.to_ascii_lowercase()));
+            ensure!(
+                header.positions == self.header.positions,
+                "it has over {MOST_FIELDS} fields; give some to `--ignore`"
+            );
+            return Ok(());
+        }
+        each.stand_ins().go_on_from(earlier, before);
+        let place =
+            |at: usize| names.iter().position(|it| it.eq_ignore_ascii_case(&header.names[at]));
+        self.places = header.positions.iter().map(|it| it.and_then(place)).collect();
+        self.header = header;
+        Ok(())
+    }
 }
 
 fn take(
@@ -89,7 +139,11 @@ fn take(
     places: &[Option<usize>],
     each: &mut impl EachRow,
 ) -> Result<(), Malformed> {
-    let named = |name: &str| row.fields().find(|it| it.0 == name).map_or(Value::Null, |it| it.1);
+    let named = |name: &str| {
+        row.fields()
+            .find(|it| it.0.trim_ascii().eq_ignore_ascii_case(name))
+            .map_or(Value::Null, |it| it.1)
+    };
     if let Some(others) = each.others() {
         others.expect(header.ignored().map(|name| (name, named(name))));
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use arrow_array::cast::AsArray;
 use arrow_array::types::TimestampSecondType;
-use arrow_schema::{DataType, Schema, TimeUnit};
+use arrow_schema::{DataType, FieldRef, Schema, TimeUnit};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
@@ -14,6 +14,7 @@ use parquet::arrow::arrow_reader::{
 };
 use parquet::basic::{Compression, Type};
 use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::schema::types::TypePtr;
 
 use super::columnar::{self, EachRow, ROWS_AT_ONCE};
 use super::seam;
@@ -27,13 +28,12 @@ pub fn read(file: &File, wanted: &Wanted, each: &mut impl EachRow) -> Result<Hea
     let mut footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
     let (stated, header) = (check(file, &footer)?, columnar::header(footer.schema(), wanted)?);
     each.begin(&header)?;
-    for at in 0..header.names.len() {
+    footer = with_unit(&footer, TimeUnit::Second, |_| true)?;
+    for &at in header.positions.iter().flatten() {
         let column = &footer.parquet_schema().root_schema().get_fields()[at];
         if column.is_primitive() && column.get_physical_type() == Type::INT96 {
-            footer = with_unit(&footer, at, TimeUnit::Second)?;
-            if header.positions.contains(&Some(at)) {
-                footer = with_unit(&footer, at, finest_unit(columns(file, &footer, [at])?)?)?;
-            }
+            footer =
+                with_unit(&footer, finest_unit(columns(file, &footer, [at])?)?, |it| it == at)?;
         }
     }
     each.stand_ins().retain(|it| {
@@ -77,15 +77,9 @@ pub struct Leaves {
 
 impl Leaves {
     pub fn of(file: &File) -> Result<Self> {
-        let mut footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
+        let footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
         let rows = check(file, &footer)?;
-        for (at, column) in
-            footer.clone().parquet_schema().root_schema().get_fields().iter().enumerate()
-        {
-            if column.is_primitive() && column.get_physical_type() == Type::INT96 {
-                footer = with_unit(&footer, at, TimeUnit::Microsecond)?;
-            }
-        }
+        let footer = with_unit(&footer, TimeUnit::Microsecond, |_| true)?;
         let mut leaves = Vec::new();
         footer.schema().fields().filter_leaves(|at, field| {
             let column = footer.parquet_schema().column(at);
@@ -156,14 +150,40 @@ fn columns(
     Ok(builder.with_projection(mask).with_batch_size(ROWS_AT_ONCE).build()?)
 }
 
-/// Has a column of INT96, in which Spark, Hive and Impala write times, read in this unit.
+/// Has INT96, in which Spark, Hive and Impala write times, read in this unit, at any depth of the chosen columns.
 fn with_unit(
     footer: &ArrowReaderMetadata,
-    at: usize,
     unit: TimeUnit,
+    is_chosen: impl Fn(usize) -> bool,
 ) -> Result<ArrowReaderMetadata> {
+    fn retyped(field: &FieldRef, stored: &TypePtr, unit: TimeUnit) -> FieldRef {
+        let kind = match field.data_type() {
+            DataType::Struct(fields) if stored.is_group() => {
+                let fields = fields.iter().zip(stored.get_fields());
+                DataType::Struct(
+                    fields.map(|(field, stored)| retyped(field, stored, unit)).collect(),
+                )
+            }
+            kind if !kind.is_nested()
+                && stored.is_primitive()
+                && stored.get_physical_type() == Type::INT96 =>
+            {
+                DataType::Timestamp(unit, None)
+            }
+            _ => return field.clone(),
+        };
+        Arc::new((**field).clone().with_data_type(kind))
+    }
     let mut fields = footer.schema().fields().to_vec();
-    fields[at] = Arc::new((*fields[at]).clone().with_data_type(DataType::Timestamp(unit, None)));
+    let stored = footer.parquet_schema().root_schema().get_fields();
+    for (_, (field, stored)) in
+        fields.iter_mut().zip(stored).enumerate().filter(|it| is_chosen(it.0))
+    {
+        *field = retyped(field, stored, unit);
+    }
+    if fields[..] == footer.schema().fields()[..] {
+        return Ok(footer.clone());
+    }
     let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
     Ok(ArrowReaderMetadata::try_new(footer.metadata().clone(), options)?)
 }

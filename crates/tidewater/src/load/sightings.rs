@@ -18,7 +18,7 @@ use super::survey::Survey;
 use super::table::{Ending, catching_panics};
 use super::tally::Tally;
 use crate::Timestamp;
-use crate::rows::{Input, JsonRow, Malformed, Mapper, Mapping, SIGHTING, Value, Vouched};
+use crate::rows::{Edition, Input, JsonRow, Mapper, Mapping, SIGHTING, Value, Vouched};
 
 /// So many events of a chunk show how much room its rows will need.
 const SAMPLED: usize = 256;
@@ -26,7 +26,7 @@ const SAMPLED: usize = 256;
 /// One reading of a file of events.
 pub struct Sightings<'a> {
     pub mapping: &'a Mapping,
-    /// What checks each row. A second reading needs nothing, since its batches must equal those that were checked.
+    /// What checks each row. A second reading needs it only to skip the same ids, since its batches are compared.
     pub input: Option<&'a Input>,
     pub vouched: &'a Vouched,
     pub folders: &'a Folders,
@@ -88,39 +88,46 @@ impl Sightings<'_> {
         };
         let ending =
             Reader { wanted: &wanted, vouched: self.vouched, progress, each }.read(file)?;
+        tally.remarks.refuse_lacking(self.mapping)?;
         cutter.end_batch().map(|()| (tally, ending))
     }
 
     fn map(&self, chunk: Chunk, of_folders: &[Option<Value>]) -> Result<(Rows, Tally)> {
-        let mut mapping = Chunked {
-            sightings: self,
-            mapper: self.mapping.mapper(self.vouched),
-            taken: Vouched::everything(),
-            is_in_doubt: self.folders.judge(self.mapping.fields(), self.vouched).is_err(),
-            rows: Rows::default(),
-        };
-        let mut has_field = Vec::from_iter(of_folders.iter().map(Option::is_some));
+        let mut mapper = Mapper::new(self.mapping, self.vouched);
+        if self.survey.is_some() {
+            mapper = mapper.in_dry_run();
+        }
         let of_folder = |field: usize| of_folders[field].unwrap_or(Value::Null);
+        let (taken, mut rows) = (Vouched::everything(), Rows::default());
+        let add = |rows: &mut Rows, row: &[Value; 3]| {
+            if let Some(input) = self.input {
+                rows.record.clear();
+                // The mapper has judged its ids already.
+                input.read(row, &taken, &mut rows.record)?;
+            }
+            self.survey.inspect(|it| it.add(row));
+            rows.write(row);
+            Ok(())
+        };
+        let judge_folders = || self.folders.judge(self.mapping.fields(), self.vouched);
+        let is_in_doubt = judge_folders().is_err();
         match chunk {
             Chunk::Lines(first, run) => {
-                let mut row = JsonRow::new(self.mapping.fields());
+                let mut row = JsonRow::new(self.mapping.fields(), Edition::Current);
                 for (number, line) in (first..).zip(run.split(|&it| it == b'\n')) {
                     if row.read(line).map_err(|it| it.in_line(number))? {
-                        has_field
-                            .iter_mut()
-                            .enumerate()
-                            .for_each(|(field, it)| *it |= row.has(field));
-                        let event = |field| {
-                            if row.has(field) { row.value(field) } else { of_folder(field) }
-                        };
-                        mapping
-                            .add(event, || row.judge(self.vouched))
-                            .map_err(|it| it.in_line(number))?;
+                        let given = |field: usize| of_folders[field].filter(|_| !row.has(field));
+                        let judge =
+                            || if is_in_doubt { judge_folders() } else { row.judge(self.vouched) };
+                        let mapped = mapper.map_json(&row, given, judge, |it| add(&mut rows, it));
+                        mapped.map_err(|it| it.in_line(number))?;
                     }
                 }
             }
-            Chunk::Columns(chunks::Columns { first, rows, wanted, judged }) => {
-                has_field.fill(true);
+            Chunk::Columns(chunks::Columns { first, rows: count, wanted, judged, is_csv }) => {
+                if is_csv {
+                    mapper = mapper.of_csv();
+                }
                 let cells = wanted.iter().zip(self.mapping.fields()).map(|(column, name)| {
                     column
                         .as_ref()
@@ -132,57 +139,24 @@ impl Sightings<'_> {
                 let judged =
                     judged.iter().filter_map(|(other, it)| Some((other, Cells::of(it).ok()?)));
                 let judged = Vec::from_iter(judged);
-                for row in 0..rows {
+                for row in 0..count {
                     if row == SAMPLED {
-                        mapping.rows.reserve(rows / SAMPLED);
+                        rows.reserve(count / SAMPLED);
                     }
                     let event = |field: usize| {
                         cells[field].as_ref().map_or(of_folder(field), |it| it.get(row))
                     };
-                    let judge =
-                        || judged.iter().try_for_each(|(other, it)| other.judge(it.get(row)));
-                    mapping.add(event, judge).map_err(|it| it.in_row(first + row as u64))?;
+                    let judge = || match is_in_doubt {
+                        true => judge_folders(),
+                        false => judged.iter().try_for_each(|(other, it)| other.judge(it.get(row))),
+                    };
+                    let mapped = mapper.map(event, judge, |it| add(&mut rows, it));
+                    mapped.map_err(|it| it.in_row(first + row as u64))?;
                 }
             }
         }
-        let tally =
-            Tally { counts: mapping.mapper.counts(), has_field, latest: mapping.rows.latest };
-        Ok((mapping.rows, tally))
-    }
-}
-
-/// The mapping of one chunk.
-struct Chunked<'a> {
-    sightings: &'a Sightings<'a>,
-    mapper: Mapper<'a>,
-    /// For ids that the mapper has judged already.
-    taken: Vouched,
-    /// Whether a folder marks every event as deleted.
-    is_in_doubt: bool,
-    rows: Rows,
-}
-
-impl Chunked<'_> {
-    #[inline]
-    fn add<'v>(
-        &mut self,
-        event: impl Fn(usize) -> Value<'v>,
-        judge: impl FnOnce() -> Result<(), Malformed>,
-    ) -> Result<(), Malformed> {
-        let Self { sightings, mapper, taken, is_in_doubt, rows } = self;
-        let judge = || match is_in_doubt {
-            true => sightings.folders.judge(sightings.mapping.fields(), sightings.vouched),
-            false => judge(),
-        };
-        mapper.map(event, judge, |row| {
-            if let Some(input) = sightings.input {
-                rows.record.clear();
-                input.read(row, taken, &mut rows.record)?;
-            }
-            sightings.survey.inspect(|it| it.add(row));
-            rows.write(row);
-            Ok(())
-        })
+        let tally = Tally { latest: rows.latest, ..Tally::of(mapper) };
+        Ok((rows, tally))
     }
 }
 

@@ -3,7 +3,6 @@
 //! It keeps the pairs and the ids with the smallest hashes. Those are a fair sample of the *distinct* ones, however
 //! often each recurs. Counts are exact until a sample is full.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 
 use foldhash::HashMap;
@@ -12,7 +11,7 @@ use serde::Serialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Timestamp;
-use crate::rows::{Value, Vouched};
+use crate::rows::Value;
 
 const SAMPLED: usize = 1 << 16;
 const SHOWN: usize = 5;
@@ -26,13 +25,10 @@ const ID_BYTES: u64 = 380;
 pub struct Survey {
     /// Sightings count only if they last beyond this.
     now: Timestamp,
-    vouched: Vouched,
     lapsed: AtomicU64,
     pairs: Sample<[Box<[u8]>; 2]>,
     /// Each with its length.
     ids: Sample<usize>,
-    /// The first ids that a load would refuse, each with its number of sightings.
-    in_doubt: Mutex<BTreeMap<String, u64>>,
 }
 
 #[derive(Serialize)]
@@ -45,7 +41,6 @@ pub struct Findings {
     pub is_exact: bool,
     /// Each with about how many ids it is linked to.
     pub likely_placeholders: Vec<(String, u64)>,
-    pub ids_in_doubt: BTreeMap<String, u64>,
     pub memory_bytes: u64,
 }
 
@@ -56,22 +51,13 @@ struct Sample<T> {
 }
 
 impl Survey {
-    pub fn new(now: Timestamp, vouched: Vouched) -> Self {
-        let (lapsed, in_doubt) = Default::default();
-        Self { now, vouched, lapsed, pairs: Sample::new(), ids: Sample::new(), in_doubt }
+    pub fn new(now: Timestamp) -> Self {
+        Self { now, lapsed: AtomicU64::new(0), pairs: Sample::new(), ids: Sample::new() }
     }
 
     #[inline]
     pub(super) fn add(&self, row: &[Value; 3]) {
         let &[Value::Text(from), Value::Text(to), Value::Time(until)] = row else { return };
-        for id in [from, to].into_iter().flat_map(str::from_utf8) {
-            if self.vouched.doubt_about(id).is_some() {
-                let mut in_doubt = self.in_doubt.lock();
-                if in_doubt.len() < SHOWN || in_doubt.contains_key(id) {
-                    *in_doubt.entry(id.into()).or_default() += 1;
-                }
-            }
-        }
         if until.rounded_up() <= self.now {
             self.lapsed.fetch_add(1, Relaxed);
         } else if from != to {
@@ -100,7 +86,6 @@ impl Survey {
             ids: ids.len() as u64 * per_id,
             is_exact: per_pair * per_id == 1,
             likely_placeholders: hubs.into_iter().take(SHOWN).map(hub).collect(),
-            ids_in_doubt: self.in_doubt.into_inner(),
             memory_bytes: pairs.len() as u64 * per_pair * PAIR_BYTES + id_bytes * per_id,
         }
     }

@@ -1,11 +1,16 @@
-//! Testing a row.
+//! Testing a row. A comparison is made by value, or fails: it never falls back to the spelling of a number or a time.
 
 use std::cmp::Ordering;
 
-use tidewater_ledger::Timestamp;
-
-use super::tree::{Condition, Number, Operand, time_of};
+use super::first;
+use super::tree::{Condition, Number, Operand};
+use crate::rows::edition::Edition;
+use crate::rows::moment::Moment;
 use crate::rows::value::Value;
+
+const IF_NULL: &str = "if that means none, give it to `--null`";
+const IF_TEXT: &str = "write a number or a truth value without quotes, a time like '2026-03-01 12:00:00', and text \
+                       that is to be compared letter by letter like TEXT '007'";
 
 /// A cell that cannot be read as what it is compared with.
 #[derive(Debug, PartialEq)]
@@ -14,20 +19,48 @@ pub struct Mismatch {
     pub column: usize,
     /// Such as "a number".
     pub wanted: &'static str,
+    /// What to do about it.
+    pub advice: &'static str,
 }
 
 impl Condition {
     /// `None` is SQL's unknown, which a null gives.
-    pub fn test<'a>(&self, row: &impl Fn(usize) -> Value<'a>) -> Result<Option<bool>, Mismatch> {
+    pub fn test<'a>(
+        &self,
+        row: &impl Fn(usize) -> Value<'a>,
+        edition: Edition,
+    ) -> Result<Option<bool>, Mismatch> {
         Ok(match self {
-            Self::All(terms) => until(false, terms, row)?,
-            Self::Any(terms) => until(true, terms, row)?,
-            Self::Not(term) => term.test(row)?.map(|it| !it),
+            Self::All(terms) => until(false, terms, row, edition)?,
+            Self::Any(terms) => until(true, terms, row, edition)?,
+            Self::Not(term) => term.test(row, edition)?.map(|it| !it),
             Self::IsNull(column) => Some(matches!(row(*column), Value::Null)),
-            Self::IsTrue(term) => Some(term.test(row)? == Some(true)),
-            Self::Compare(column, passes, operand) => compare(*column, operand, row)?.map(passes),
+            Self::IsTrue(term) => Some(term.test(row, edition)? == Some(true)),
+            Self::Compare(column, passes, operand) => {
+                compare(*column, orders(*passes), operand, row, edition)?.map(passes)
+            }
         })
     }
+
+    /// Whether it compares that `column` with this very `value`, which is then no null to its writer.
+    pub fn names(&self, column: usize, value: Value) -> bool {
+        match self {
+            Self::All(terms) | Self::Any(terms) => terms.iter().any(|it| it.names(column, value)),
+            Self::Not(term) | Self::IsTrue(term) => term.names(column, value),
+            Self::IsNull(_) | Self::Compare(_, _, Operand::Column(_)) => false,
+            Self::Compare(own, _, Operand::Bool(_)) => *own == column && value.truth().is_some(),
+            Self::Compare(own, _, operand) => {
+                *own == column
+                    && compare(column, false, operand, &|_| value, Edition::Current)
+                        == Ok(Some(Ordering::Equal))
+            }
+        }
+    }
+}
+
+/// Whether a comparison that `passes` these orders asks for more than whether two values are equal.
+pub(super) fn orders(passes: fn(Ordering) -> bool) -> bool {
+    passes(Ordering::Less) != passes(Ordering::Greater)
 }
 
 /// Tests the `terms` in turn until one is `decisive`.
@@ -35,10 +68,11 @@ fn until<'a>(
     decisive: bool,
     terms: &[Condition],
     row: &impl Fn(usize) -> Value<'a>,
+    edition: Edition,
 ) -> Result<Option<bool>, Mismatch> {
     let mut answer = Some(!decisive);
     for term in terms {
-        match term.test(row)? {
+        match term.test(row, edition)? {
             Some(it) if it == decisive => return Ok(Some(it)),
             Some(_) => {}
             None => answer = None,
@@ -49,55 +83,80 @@ fn until<'a>(
 
 fn compare<'a>(
     column: usize,
+    orders: bool,
     operand: &Operand,
     row: &impl Fn(usize) -> Value<'a>,
+    edition: Edition,
 ) -> Result<Option<Ordering>, Mismatch> {
-    let cell = row(column);
+    let (cell, is_first) = (row(column), edition == Edition::First);
     let (order, wanted) = match operand {
         _ if matches!(cell, Value::Null) => return Ok(None),
         Operand::Bool(it) => (cell.truth().map(|cell| cell.cmp(it)), "true or false"),
-        Operand::Number(it) => (number(cell).and_then(|cell| cell.compare(*it)), "a number"),
+        Operand::Number(it) => {
+            (Number::of_cell(cell).and_then(|cell| cell.compare(*it)), "a number")
+        }
+        Operand::Time(it) if is_first => (first::as_times(cell, Value::Time(*it)), "a time"),
         Operand::Time(it) => (time(cell).map(|cell| cell.cmp(it)), "a time"),
-        Operand::Text(it) => (as_texts(cell, Value::Text(it.as_bytes())), "text"),
+        Operand::Text(it) => (cell.compare_as_text(Value::Text(it.as_bytes())), "text"),
+        Operand::Quoted(text, number) => {
+            let mismatch = Mismatch { column, wanted: "plain text", advice: IF_TEXT };
+            return with_quoted(cell, orders, text.as_bytes(), *number).map(Some).ok_or(mismatch);
+        }
         Operand::Column(other) => match row(*other) {
             Value::Null => return Ok(None),
-            other => (as_alike(cell, other), "like the column that it is compared with"),
+            other if is_first => {
+                (first::as_alike(cell, other), "like the column that it is compared with")
+            }
+            other => (as_alike(cell, orders, other), "like the column that it is compared with"),
         },
     };
-    order.map(Some).ok_or(Mismatch { column, wanted })
+    order.map(Some).ok_or(Mismatch { column, wanted, advice: IF_NULL })
 }
 
-/// Two cells are compared as numbers if both are, and else as times if both are.
-fn as_alike(one: Value, other: Value) -> Option<Ordering> {
-    let as_numbers = || number(one)?.compare(number(other)?);
-    let as_times = || Some(time(one)?.cmp(&time(other)?));
-    as_numbers().or_else(as_times).or_else(|| as_texts(one, other))
-}
-
-/// By their bytes. A whole number has only one spelling, so it may count as text.
-fn as_texts(one: Value, other: Value) -> Option<Ordering> {
-    match (one, other) {
-        (Value::Text(one), Value::Text(other)) => Some(one.cmp(other)),
-        (Value::Integer(one), Value::Text(other)) => Some(one.to_string().as_bytes().cmp(other)),
-        (Value::Text(_), Value::Integer(_)) => as_texts(other, one).map(Ordering::reverse),
-        _ => None,
-    }
-}
-
-fn number(cell: Value) -> Option<Number> {
+/// SQL reads a quoted text as its column's type, which CSV does not say. So this fails if that type would matter.
+#[inline]
+fn with_quoted(cell: Value, orders: bool, text: &[u8], number: Option<Number>) -> Option<Ordering> {
+    let by_value = || Number::of_cell(cell)?.compare(number?);
+    let quoted = Value::Text(text);
     match cell {
-        Value::Integer(it) => Some(Number::Whole(it)),
-        Value::Float(it) => Some(Number::Float(it)),
-        Value::Text(text) => Number::of(str::from_utf8(text.trim_ascii()).ok()?),
-        Value::Time(_) | Value::Null => None,
-    }
-}
-
-fn time(cell: Value) -> Option<Timestamp> {
-    match cell {
-        Value::Text(text) => {
-            cell.time().or_else(|| time_of(str::from_utf8(text.trim_ascii()).ok()?))
+        _ if orders => cell.compare_as_text(quoted).filter(|_| !has_type(cell)),
+        Value::Text(own) if own == text => Some(Ordering::Equal),
+        Value::Text(own) => {
+            // A single letter or digit is as likely to be a code.
+            let is_same_truth = own.len().max(text.len()) > 1
+                && quoted.truth().is_some_and(|it| cell.truth() == Some(it));
+            let is_in_doubt = is_same_truth
+                || number.is_some() && by_value() == Some(Ordering::Equal)
+                || text[0].is_ascii_digit() && time(cell).is_some();
+            (!is_in_doubt).then(|| own.cmp(text))
         }
-        _ => cell.time(),
+        _ if number.is_some() => by_value(),
+        _ if quoted.truth().is_some() => Some(cell.truth()?.cmp(&quoted.truth()?)),
+        _ => cell.compare_as_text(quoted),
+    }
+}
+
+/// Two cells are compared as numbers if both are, and as times if both are. Only two plain texts have an order.
+fn as_alike(one: Value, orders: bool, other: Value) -> Option<Ordering> {
+    let as_numbers = || Number::of_cell(one)?.compare(Number::of_cell(other)?);
+    let as_times = || Some(time(one)?.cmp(&time(other)?));
+    let as_texts =
+        || one.compare_as_text(other).filter(|_| !orders || !has_type(one) && !has_type(other));
+    as_numbers().or_else(as_times).or_else(as_texts)
+}
+
+fn has_type(cell: Value) -> bool {
+    Number::of_cell(cell).is_some() || time(cell).is_some()
+}
+
+fn time(cell: Value) -> Option<Moment> {
+    match cell {
+        Value::Time(time) => Some(time),
+        Value::Text(text) => match text.trim_ascii() {
+            text if text.eq_ignore_ascii_case(b"infinity") => Some(Moment(i128::MAX)),
+            text if text.eq_ignore_ascii_case(b"-infinity") => Some(Moment(i128::MIN)),
+            text => Moment::of(str::from_utf8(text).ok()?),
+        },
+        Value::Integer(_) | Value::Float(_) | Value::Null => None,
     }
 }

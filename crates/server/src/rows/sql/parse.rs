@@ -8,7 +8,11 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, Tokenizer};
 
-use super::tree::{Condition, Number, Operand, time_of};
+use super::evaluate::orders;
+use super::first;
+use super::tree::{Condition, Number, Operand};
+use crate::rows::edition::Edition;
+use crate::rows::moment::Moment;
 
 /// The library's trees are as deep as a chain of terms is long, and a far longer one would overflow the stack.
 const MAX_BYTES: usize = 4096;
@@ -23,7 +27,11 @@ const KEYWORDS: [Keyword; 9] = {
 };
 
 /// Reads a condition. `column` gives a number for each name in it, in which a dot leads into a nested field.
-pub fn parse(text: &str, mut column: impl FnMut(&str) -> usize) -> Result<Condition, String> {
+pub fn parse(
+    text: &str,
+    edition: Edition,
+    mut column: impl FnMut(&str) -> usize,
+) -> Result<Condition, String> {
     if text.len() > MAX_BYTES {
         return Err(format!("it has over {MAX_BYTES} bytes"));
     }
@@ -33,13 +41,13 @@ pub fn parse(text: &str, mut column: impl FnMut(&str) -> usize) -> Result<Condit
     let mut parser = parser.with_tokens(screened(tokens)?);
     let parsed = parser.parse_expr().and_then(|it| parser.expect_token(&Token::EOF).map(|_| it));
     let parsed = parsed.map_err(|it| it.to_string().replace("sql parser error: ", ""))?;
-    Binder(&mut column).condition(&parsed)
+    Binder(&mut column, edition).condition(&parsed)
 }
 
 /// Leaves the parser only the tokens of our small language.
 fn screened(mut tokens: Vec<Token>) -> Result<Vec<Token>, String> {
     tokens.retain(|it| !matches!(it, Token::Whitespace(_)));
-    let mut kept = Vec::new();
+    let (mut kept, mut is_text) = (Vec::new(), false);
     for (at, token) in tokens.iter().enumerate() {
         match (token, tokens.get(at + 1)) {
             (Token::Word(word), _) if KEYWORDS.contains(&word.keyword) => kept.push(token.clone()),
@@ -50,8 +58,17 @@ fn screened(mut tokens: Vec<Token>) -> Result<Vec<Token>, String> {
                     Keyword::DATE | Keyword::TIMESTAMP | Keyword::TIMESTAMPTZ
                 ) =>
             {
-                time_of(text)
+                Moment::of(text)
                     .ok_or_else(|| format!("'{text}' is no time like '2026-03-01 12:00:00Z'"))?;
+            }
+            (Token::Word(word), Some(Token::SingleQuotedString(_)))
+                if word.keyword == Keyword::TEXT =>
+            {
+                is_text = true
+            }
+            // The tree has no other use for this kind of string, which the user cannot write.
+            (Token::SingleQuotedString(text), _) if std::mem::take(&mut is_text) => {
+                kept.push(Token::NationalStringLiteral(text.clone()));
             }
             (Token::Word(word), Some(Token::LParen)) => {
                 return Err(format!("{TAKES}, not `{word}(…)`"));
@@ -69,7 +86,7 @@ fn screened(mut tokens: Vec<Token>) -> Result<Vec<Token>, String> {
     Ok(kept)
 }
 
-struct Binder<'a>(&'a mut dyn FnMut(&str) -> usize);
+struct Binder<'a>(&'a mut dyn FnMut(&str) -> usize, Edition);
 
 impl Binder<'_> {
     fn condition(&mut self, expr: &Expr) -> Result<Condition, String> {
@@ -132,6 +149,13 @@ impl Binder<'_> {
             _ => return Err(format!("{TAKES}, not `{op}`")),
         };
         match (self.operand(left)?, self.operand(right)?) {
+            (Operand::Quoted(text, Some(_)), _) | (_, Operand::Quoted(text, Some(_)))
+                if orders(passes) =>
+            {
+                Err(format!(
+                    "numbers and texts have different orders, so write '{text}' without quotes, or as TEXT '{text}'"
+                ))
+            }
             (Operand::Column(column), other) => Ok(Condition::Compare(column, passes, other)),
             (other, Operand::Column(column)) => {
                 Ok(Condition::Compare(column, passes_if_swapped, other))
@@ -164,12 +188,17 @@ impl Binder<'_> {
                 Value::Number(it, _) => {
                     Operand::Number(Number::of(it).ok_or_else(|| format!("{it} is no number"))?)
                 }
-                Value::SingleQuotedString(it) if it.is_empty() => {
+                Value::SingleQuotedString(it) | Value::NationalStringLiteral(it)
+                    if it.is_empty() =>
+                {
                     return Err("an empty cell is null, so write IS NULL or IS NOT NULL".into());
                 }
-                Value::SingleQuotedString(it) => {
-                    time_of(it).map_or_else(|| Operand::Text(it.clone()), Operand::Time)
-                }
+                Value::SingleQuotedString(it) if self.1 == Edition::First => first::operand(it),
+                Value::SingleQuotedString(it) => match Moment::of(it.trim()) {
+                    Some(time) => Operand::Time(time),
+                    None => Operand::Quoted(it.clone(), Number::of(it.trim())),
+                },
+                Value::NationalStringLiteral(it) => Operand::Text(it.clone()),
                 _ => return Err("nothing equals NULL, so write IS NULL or IS NOT NULL".into()),
             },
             _ => return Err(TAKES.into()),

@@ -1,13 +1,14 @@
 use tidewater_ledger::Timestamp;
 
 use super::*;
+use crate::rows::edition::Edition;
 use crate::rows::value::Value;
 
 const NAMES: [&str; 8] = ["status", "cents", "from", "device.id", "ts", "is_test", "gone", "big"];
 
 fn test(text: &str, row: [Value; 8]) -> Result<Option<bool>, Mismatch> {
     let place = |name: &str| NAMES.iter().position(|it| *it == name).unwrap();
-    parse(text, place).unwrap().test(&|column| row[column])
+    parse(text, Edition::Current, place).unwrap().test(&|column| row[column], Edition::Current)
 }
 
 fn untyped() -> [Value<'static>; 8] {
@@ -42,7 +43,10 @@ fn a_condition_answers_as_sql_does_whether_or_not_its_cells_have_types() {
             "{text}"
         );
     }
-    assert_eq!(test("status > 5", typed), Err(Mismatch { column: 0, wanted: "a number" }));
+    assert!(matches!(
+        test("status > 5", typed),
+        Err(Mismatch { column: 0, wanted: "a number", .. })
+    ));
 }
 
 #[test]
@@ -53,8 +57,8 @@ fn anything_else_is_refused_quickly_however_deep_it_is() {
         ["", "a =", "a = NULL", "a = ''", "1 = 1", "a + 1 > 2", "lower(a) = 'b'", "a LIKE 'b%'"];
     let began = std::time::Instant::now();
     for text in deep.iter().map(String::as_str).chain(wrong).chain(["a = 1; b", "a = 'b", "a b"]) {
-        assert!(parse(text, |_| 0).is_err(), "{text}");
+        assert!(parse(text, Edition::Current, |_| 0).is_err(), "{text}");
     }
     assert!(began.elapsed().as_secs() < 20);
-    assert!(parse(&("a OR ".repeat(800) + "a"), |_| 0).is_ok());
+    assert!(parse(&("a OR ".repeat(800) + "a"), Edition::Current, |_| 0).is_ok());
 }

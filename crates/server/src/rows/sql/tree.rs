@@ -2,7 +2,8 @@
 
 use std::cmp::Ordering;
 
-use tidewater_ledger::Timestamp;
+use crate::rows::moment::Moment;
+use crate::rows::value::Value;
 
 /// A test of one row. Its columns are numbers, which the caller gave their names.
 #[derive(Clone, Debug)]
@@ -27,8 +28,11 @@ pub enum Operand {
     Column(usize),
     Bool(bool),
     Number(Number),
+    /// Text that is compared letter by letter.
     Text(String),
-    Time(Timestamp),
+    /// Any other text in quotes that is no time, with the number that it may be.
+    Quoted(String, Option<Number>),
+    Time(Moment),
 }
 
 /// Whole numbers are compared exactly, since they may be ids.
@@ -44,6 +48,15 @@ impl Number {
         text.parse().ok().map(Self::Whole).or_else(float)
     }
 
+    pub(super) fn of_cell(cell: Value) -> Option<Self> {
+        match cell {
+            Value::Integer(it) => Some(Self::Whole(it)),
+            Value::Float(it) => Some(Self::Float(it)),
+            Value::Text(text) => Self::of(str::from_utf8(text.trim_ascii()).ok()?),
+            Value::Time(_) | Value::Null => None,
+        }
+    }
+
     pub(super) fn compare(self, other: Self) -> Option<Ordering> {
         let float = |number| match number {
             Self::Whole(it) => it as f64,
@@ -53,13 +66,5 @@ impl Number {
             (Self::Whole(one), Self::Whole(other)) => Some(one.cmp(&other)),
             _ => float(self).partial_cmp(&float(other)),
         }
-    }
-}
-
-/// A time, or a date as its start in UTC.
-pub(super) fn time_of(text: &str) -> Option<Timestamp> {
-    match text.len() {
-        10 => Timestamp::not_before(&format!("{text}T00:00:00Z")),
-        _ => Timestamp::not_before(text),
     }
 }
