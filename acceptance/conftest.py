@@ -1,7 +1,14 @@
 import pytest
+import tidewater
 from cluster import Cluster
 
 pytest_plugins = ["backup_sites", "browser", "connector", "panics"]
+
+
+@pytest.fixture(autouse=True)
+def own_iterators():
+    """Tests share a thread, which remembers an iterator that a failed call has read."""
+    tidewater.discard_unsent()
 
 
 @pytest.fixture

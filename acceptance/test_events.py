@@ -226,7 +226,7 @@ def test_a_dry_run_shows_links_counts_and_placeholders_and_sends_nothing(node: L
     rows = "".join(f"{it},{'0000' if it % 5 == 0 else it // 2}\n" for it in range(1000))
     options = node.write("a.csv", f"c,d\n{rows}7,\n8,\\N\n"), "--link", "customer:c=device:d", "--dry-run"
     refused = node.run("load", *options)
-    assert refused.returncode == 1 and b"device:\\N is in 1 sightings" in refused.stdout
+    assert refused.returncode == 1 and b"'device:\\N' is in 1 events" in refused.stdout
     found = json.loads(node.load(*options, "--null", "\\N", "--json"))
     assert found["first"][1] == "customer:1,device:0,9999-12-31T23:59:59.999Z"
     assert (found["pairs"], found["ids"], found["counts"]["missing_ids"]) == (1000, 1501, {"c": 0, "d": 2})

@@ -69,23 +69,42 @@ def test_a_misspelt_field_stops_it_before_any_event_is_used_up(start_cluster, to
     tally.reaches(4)
 
 
-def test_it_stops_at_a_bad_event_and_applies_none_of_it(start_cluster, topic):
+def test_it_stops_at_a_record_that_is_no_event_and_applies_none_of_it(start_cluster, topic):
     cluster = start_cluster(more_flags=TEXT, nodes=1)
     bad = {
-        "255 bytes": {"who": 5, "device": {"id": "fine"}, "card": "x" * 300},
-        "--null": {"who": 5, "card": "NULL"},
-        "rounded": {"who": 5.5, "card": "c"},
-        "is_deleted": {"who": 5, "card": "c", "is_deleted": True},
+        "must be a number": {"who": 5, "card": "c", "cents": "many"},
         "Debezium": {"op": "c", "after": {"who": 5, "card": "c"}},
         "neither JSON nor Avro": "5,d,c",
     }
-    topic.write(as_json(*bad.values(), {"who": 1, "device": {"id": "d"}, "card": "c"}), partition=0)
+    topic.write(as_json(*bad.values(), {"who": 1, "device": {"id": "d"}, "card": "c", "cents": 1}), partition=0)
     for offset, words in enumerate(bad):
-        assert words in refusal(topic, cluster, *LINK, "--set-aside-before", f"0:{offset}")
-    topic.connect(cluster, *LINK, SET_ASIDE)
+        assert words in refusal(topic, cluster, *LINK, "--where", "cents > 0", "--set-aside-before", f"0:{offset}")
+    topic.connect(cluster, *LINK, "--where", "cents > 0", SET_ASIDE)
     Tally(cluster).reaches(2)
     assert pairs(cluster) == [("card:c", "customer:1"), ("customer:1", "device:d")]
     assert {it["offset"] for it in topic.read(".rejected")} == set(range(len(bad)))
+
+
+def test_the_first_events_must_be_sound_and_then_no_payer_can_stop_it(start_cluster, topic):
+    cluster = start_cluster(more_flags=TEXT, nodes=1)
+    topic.write(as_json({"who": 1, "device": {"id": "d"}, "card": "NULL"}), partition=0)
+    assert "--null 'NULL'" in refusal(topic, cluster, *LINK)
+    topic.connect(cluster, *LINK, "--null", "NULL")
+    (tally := Tally(cluster)).reaches(1)
+    devices = [{"id": it} for it in ("undefined", "x" * 300, 5.5, "\ud83d", ["d"])] + ["d"]
+    typed = [{"memo": "Deleted"}, {"memo": "\ud83d"}, {"event": "Deleted"}, {"custom": {"deleted": "yes"}}]
+    events = [{"device": it} for it in devices] + typed
+    topic.write(as_json(*({"who": 10 + at, "card": "c"} | it for at, it in enumerate(events))), partition=0)
+    tally.reaches(1 + len(events))
+    assert pairs(cluster) == [*(("card:c", f"customer:{10 + it}") for it in range(10)), ("customer:1", "device:d")]
+    assert b"tidewater_event_doubts_total 8\n" in cluster.client()._nodes.request("GET", "/metrics").data
+
+    topic.disconnect()
+    topic.write(as_json({"who": 2, "card": "c", "is_deleted": False}, {"who": 3, "card": "c", "is_deleted": True}), partition=0)
+    assert "--ignore is_deleted" in refusal(topic, cluster, *LINK, "--null", "NULL", SET_ASIDE)
+    topic.connect(cluster, *LINK, "--where", "is_deleted IS NOT TRUE", "--may-lack", "device.id")
+    tally.reaches(2 + len(events))
+    assert not [it for it in pairs(cluster) if "customer:3" in it]
 
 
 def test_a_round_that_was_written_down_keeps_its_mapping_and_an_envelope_gives_its_times(start_cluster, topic):

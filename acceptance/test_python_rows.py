@@ -4,6 +4,7 @@ import contextlib
 import csv
 import enum
 import ipaddress
+import itertools
 import sqlite3
 import uuid
 from collections import namedtuple
@@ -113,6 +114,7 @@ def test_what_is_left_of_an_iterator_does_not_pass_for_all_of_it(node):
             client.send(rows)
         with pytest.raises(ValueError, match="give a new one"):
             client.send(rows)
+        tidewater.discard_unsent()
     assert len(node.puts) == 2
 
 
@@ -136,18 +138,38 @@ def test_a_wrapper_does_not_hide_that_its_iterator_is_used(node):
             client.send(rows)
         with pytest.raises(ValueError, match="give a new one"):
             client.send(rows)
+        tidewater.discard_unsent()
     with pytest.raises(tidewater.Refused):
         client.send(rows := ProgressBar(ROWS))
     client.send(rows)
     assert [body for _, body in node.puts] == [BODY] * 3
 
 
-def test_a_new_wrapper_passes_for_new_rows(node):
-    node.replies, client, rows = [FORBIDDEN, SAVED], tidewater.Client(node.address), iter(ROWS)
+@pytest.mark.parametrize("wrap", [ProgressBar, lambda rows: itertools.islice(rows, 1)])
+@pytest.mark.parametrize("first", [ROWS[0], (None, 2, 1)])
+def test_a_new_wrapper_does_not_pass_for_new_rows(node, wrap, first):
+    node.replies, rows = [FORBIDDEN, SAVED], iter([first, ROWS[1]])
     with pytest.raises(tidewater.Refused):
-        client.send(ProgressBar(rows))
-    client.send(ProgressBar(rows))
-    assert [body for _, body in node.puts][-1] == b"from,to,delta\r\n"
+        tidewater.Client(node.address).send(wrap(rows))
+    sent = len(node.puts)
+    with pytest.raises(ValueError, match="iterator"):
+        tidewater.Client(node.address).send(wrap(rows))
+    assert len(node.puts) == sent
+
+
+def test_an_iterator_may_follow_a_failure_if_it_has_the_same_rows_or_those_are_discarded(node):
+    node.replies, client = [FORBIDDEN, SAVED, SAVED, FORBIDDEN, SAVED], tidewater.Client(node.address)
+    with pytest.raises(tidewater.Refused):
+        client.send(iter(ROWS))
+    client.send(iter(ROWS))
+    client.send(iter(ROWS[:1]))
+    with pytest.raises(tidewater.Refused):
+        client.send(iter(ROWS[:1]))
+    with pytest.raises(ValueError, match="discard_unsent"):
+        client.send(rows := iter(ROWS))
+    tidewater.discard_unsent()
+    client.send(rows)
+    assert node.puts[1][1] == node.puts[-1][1] == BODY
 
 
 @pytest.fixture

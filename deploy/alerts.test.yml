@@ -82,6 +82,19 @@ tests:
           - {labels: '{alertname="TidewaterDiskShort"}', value: 1}
           - {labels: '{alertname="TidewaterFlapping"}', value: 1}
 
+  - name: one skipped id raises an alarm for a while
+    interval: 15s
+    input_series:
+      - {series: 'tidewater_event_doubts_total{job="tidewater", instance="a"}', values: 0x20 1x100}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 10m
+        exp_samples:
+          - {labels: '{alertname="TidewaterEventsInDoubt"}', value: 1}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 25m
+        exp_samples: []
+
   - name: five nodes that restart in turn are not flapping
     interval: 15s
     input_series:

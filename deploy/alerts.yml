@@ -121,6 +121,13 @@ groups:
           summary: A node lacks fragments and is not rebuilding them.
           runbook: docs/runbook.md#a-lost-disk-or-machine
 
+      - alert: TidewaterEventsInDoubt
+        expr: sum by (job) (increase(tidewater_event_doubts_total[15m])) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: A feed has left out the links of bad ids, or has applied events that may be deleted.
+          runbook: docs/events.md#bad-ids
+
       - alert: TidewaterDiskShort
         expr: tidewater_disk_room_bytes < tidewater_fragment_bytes
         for: 5m

@@ -117,7 +117,9 @@ class _Frame:
             if pyarrow.types.is_integer(column.type) or pyarrow.types.is_timestamp(column.type):
                 return column
             return pyarrow.compute.utf8_slice_codeunits(column.cast(pyarrow.large_string()), 0, LONGEST_SHOWN)
-        return pyarrow.nulls(self.length, pyarrow.bool_())
+        if pyarrow.types.is_nested(column.type):
+            return pyarrow.nulls(self.length, pyarrow.bool_())
+        return pyarrow.array([as_shown(it) for it in column], pyarrow.large_string())
 
     def _column(self, at: int) -> Any:
         """None if it holds Python's objects, and Arrow would refuse or misread them."""

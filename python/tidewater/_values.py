@@ -56,6 +56,10 @@ def as_field(value: Any) -> object:
 def as_shown(value: Any) -> str:
     """A field that is not read, as far as it could say whether its row counts."""
     value = value.as_py() if hasattr(value, "as_py") else value
+    if isinstance(value, (bytes, bytearray, memoryview)):
+        # MySQL's `BIT(1)` comes as a byte, and CSV may have no zero byte.
+        start = bytes(value)[:LONGEST_SHOWN]
+        return str(start[0]) if start in (b"\0", b"\1") else start.decode(errors="replace").replace("\0", " ")
     if value is None or (isinstance(value, Collection) and not isinstance(value, str)) or is_missing(value):
         return ""
     return str(value.value if isinstance(value, Enum) else value)[:LONGEST_SHOWN]

@@ -11,12 +11,13 @@ pub struct Batch {
     pub(crate) content_type: &'static str,
     pub(crate) body: Bytes,
     pub(crate) begun: Option<u64>,
+    pub(crate) doubts: u64,
 }
 
 impl Batch {
     /// CSV, with a header that names the input's columns.
     pub fn csv(text: impl Into<Bytes>) -> Self {
-        Self { content_type: "text/csv", body: text.into(), begun: None }
+        Self { content_type: "text/csv", body: text.into(), begun: None, doubts: 0 }
     }
 
     /// The body of a request that is not a batch.
@@ -30,7 +31,12 @@ impl Batch {
         let mut writer = StreamWriter::try_new(Vec::with_capacity(room), rows.schema_ref())?;
         writer.write(rows)?;
         let body = writer.into_inner()?.into();
-        Ok(Self { content_type: "application/vnd.apache.arrow.stream", body, begun: None })
+        Ok(Self {
+            content_type: "application/vnd.apache.arrow.stream",
+            body,
+            begun: None,
+            doubts: 0,
+        })
     }
 
     /// Makes it part of a series whose batches need no order among themselves. `epoch` must be the open
@@ -38,5 +44,11 @@ impl Batch {
     #[must_use]
     pub fn begun_in(self, epoch: u64) -> Self {
         Self { begun: Some(epoch), ..self }
+    }
+
+    /// Has the node count so many bad ids, or other doubts, that its maker has gone on past.
+    #[must_use]
+    pub fn past_doubts(self, doubts: u64) -> Self {
+        Self { doubts, ..self }
     }
 }

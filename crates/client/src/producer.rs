@@ -131,6 +131,9 @@ impl Producer {
         for id in self.allowed_ids.iter() {
             url.query_pairs_mut().append_pair("allow_id", id);
         }
+        if batch.doubts > 0 {
+            url.query_pairs_mut().append_pair("doubts", &batch.doubts.to_string());
+        }
         let query = url.query().map_or(String::new(), |it| format!("?{it}"));
         self.doubts.begin(&id, epoch);
         match persist(&self.nodes, &Call { path: format!("{id}{query}"), kind }).await {

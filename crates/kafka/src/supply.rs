@@ -154,7 +154,9 @@ impl<'a> Supply<'a> {
             parts.push(part);
             all.push(sifted);
         }
+        let doubts = all.iter().map(|it| it.tally.counts.doubts() + it.tally.remarks.marked).sum();
         let mut sifted = combine(all);
+        sifted.batch = sifted.batch.past_doubts(doubts);
         sifted.polled = self.feeds.iter().map(|it| it.source.polled()).collect();
         Ok(Contents { parts, sifted })
     }

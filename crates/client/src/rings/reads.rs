@@ -26,6 +26,7 @@ const LOOKUPS_AT_A_TIME: usize = 8;
 pub struct Rings<I = Id> {
     nodes: Nodes,
     epoch: Option<u64>,
+    allowed_ids: Vec<String>,
     ids: PhantomData<fn() -> I>,
 }
 
@@ -41,12 +42,17 @@ pub struct Pages<T> {
 
 impl Rings {
     pub(crate) fn new(nodes: Nodes, epoch: Option<u64>) -> Self {
-        Self { nodes, epoch, ids: PhantomData }
+        Self { nodes, epoch, allowed_ids: Vec::new(), ids: PhantomData }
     }
 
     /// The same reads, with ids as text. That works in any cluster.
     pub fn with_text_ids(self) -> Rings<String> {
-        Rings { nodes: self.nodes, epoch: self.epoch, ids: PhantomData }
+        Rings {
+            nodes: self.nodes,
+            epoch: self.epoch,
+            allowed_ids: self.allowed_ids,
+            ids: PhantomData,
+        }
     }
 }
 
@@ -56,13 +62,20 @@ impl<I: AccountId> Rings<I> {
         self.lookup_assuming(accounts, &[]).await
     }
 
-    /// The same, as if up to 100 more `links` existed. Nothing is stored.
+    /// The same reads, but vouching that these `ids` of assumed links are real, though they look like missing values
+    /// or rounded numbers. `*` stands for all.
+    #[must_use]
+    pub fn allowing_ids(self, ids: &[String]) -> Self {
+        Self { allowed_ids: ids.into(), ..self }
+    }
+
+    /// [`Rings::lookup`], as if up to 100 more `links` existed. Nothing is stored.
     pub async fn lookup_assuming(
         &self,
         mut accounts: &[I::Given],
         links: &[[I::Given; 2]],
     ) -> Result<Read<Vec<Account<I>>>, Error> {
-        let start = start_of_body(links);
+        let start = start_of_body(links, &self.allowed_ids);
         let mut all = self.lookup_page(take_body(&start, &mut accounts)).await?;
         let pinned = Self { epoch: Some(all.epoch), ..self.clone() };
         let bodies =
@@ -160,12 +173,15 @@ impl<T: DeserializeOwned> Pages<T> {
 }
 
 /// The body of a look-up, up to its first account. An earlier release refuses even an empty `assuming`.
-fn start_of_body(links: &[[impl Display; 2]]) -> String {
+fn start_of_body(links: &[[impl Display; 2]], allowed_ids: &[String]) -> String {
     let links = Vec::from_iter(links.iter().map(|it| it.each_ref().map(ToString::to_string)));
-    match links.is_empty() {
-        true => r#"{"accounts":["#.into(),
-        false => format!(r#"{{"assuming":{},"accounts":["#, serde_json::json!(links)),
-    }
+    let lists =
+        [("assuming", serde_json::json!(links)), ("allow_ids", serde_json::json!(allowed_ids))];
+    let given = lists.iter().filter(|it| it.1 != serde_json::json!([]));
+    format!(
+        r#"{{{}"accounts":["#,
+        String::from_iter(given.map(|(name, list)| format!(r#""{name}":{list},"#)))
+    )
 }
 
 /// The body of a look-up of as many of the first `accounts` as fit, which it takes away.

@@ -8,7 +8,7 @@ use utoipa::IntoParams;
 
 use super::api::Api;
 use crate::problem::Problem;
-use crate::rows::{Edition, EventRules, Mapping, Remarks, Vouched};
+use crate::rows::{Edition, EventRules, Mapping, Records, Remarks, Vouched};
 
 pub(super) struct Meaning {
     pub vouched: Vouched,
@@ -17,6 +17,8 @@ pub(super) struct Meaning {
     /// A mere check has none.
     producer: Option<String>,
     was_applied: bool,
+    /// Those that the sender has gone on past.
+    doubts: u64,
 }
 
 /// The parameters that say it. Those that are lists may be repeated.
@@ -51,6 +53,9 @@ pub(super) struct MeaningParameters {
     /// `true` has an event's bad id lose only its own links, and be counted, in place of refusing the batch.
     #[param(value_type = Option<bool>)]
     skip_bad_ids: Option<String>,
+    /// How many bad ids, or other doubts, the sender has gone on past in making these rows. It only raises an alarm.
+    #[param(value_type = Option<u32>)]
+    doubts: Option<String>,
 }
 
 impl<S: Send + Sync> FromRequestParts<S> for Meaning {
@@ -70,6 +75,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Meaning {
                 "null" => given.null.push(value.into()),
                 "may_lack" => given.may_lack.push(value.into()),
                 "skip_bad_ids" => once(&mut given.skip_bad_ids)?,
+                "doubts" => once(&mut given.doubts)?,
                 "time" => once(&mut given.time)?,
                 "time_unit" => once(&mut given.time_unit)?,
                 "for" => once(&mut given.duration)?,
@@ -88,11 +94,15 @@ impl<S: Send + Sync> FromRequestParts<S> for Meaning {
             null,
             may_lack,
             skip_bad_ids,
+            doubts,
         } = given;
         let rules = EventRules { links: link, time, time_unit, duration, condition, nulls: null };
         let skips = skip_bad_ids.map_or(Ok(false), |it| it.parse());
         let skips =
             skips.map_err(|_| Problem::bad_request("`skip_bad_ids` must be `true` or `false`"))?;
+        let doubts = doubts.map_or(Ok(0), |it| it.parse::<u32>());
+        let doubts =
+            doubts.map_err(|_| Problem::bad_request("`doubts` must be a whole number"))?.into();
         let (mut vouched, mut mapping) = (Vouched::new(ignore, allow_id), None);
         if rules != EventRules::default() || skips || !may_lack.is_empty() {
             mapping = Some(Mapping::new(&rules)?.skipping_bad_ids(skips).may_lack(&may_lack)?);
@@ -101,7 +111,7 @@ impl<S: Send + Sync> FromRequestParts<S> for Meaning {
         let path = RawPathParams::from_request_parts(parts, state).await.ok();
         let producer =
             path.iter().flatten().find(|it| it.0 == "producer").map(|it| it.1.to_owned());
-        Ok(Self { vouched, mapping, producer, was_applied: false })
+        Ok(Self { vouched, mapping, producer, was_applied: false, doubts })
     }
 }
 
@@ -121,13 +131,22 @@ impl Meaning {
         }
     }
 
-    /// Fails if events with these `remarks` lack a field that may be misspelt.
-    pub(super) async fn refuse_lacking(&self, api: &Api, remarks: &Remarks) -> Result<(), Problem> {
-        match self.mapping.as_ref().filter(|_| !self.was_applied) {
-            Some(mapping) => {
-                shown::refuse_lacking(api, self.producer.as_deref(), mapping, remarks).await
-            }
-            None => Ok(()),
+    /// Fails if the events of these `records` lack a field that may be misspelt, and else counts their doubts.
+    pub(super) async fn conclude(
+        &self,
+        api: &Api,
+        records: &Records,
+        remarks: &Remarks,
+    ) -> Result<(), Problem> {
+        if self.was_applied {
+            return Ok(());
         }
+        if let Some(mapping) = &self.mapping {
+            shown::refuse_lacking(api, self.producer.as_deref(), mapping, remarks).await?;
+        }
+        if self.producer.is_some() {
+            let _doubts = self.doubts + records.events.as_ref().map_or(0, |it| it.doubts()); //METRIC
+        }
+        Ok(())
     }
 }

@@ -137,7 +137,7 @@ impl Upload {
             true => parse()?,
             false => compute_in_turn(api.gateway.limits.parser().await, parse).await?,
         };
-        meaning.refuse_lacking(api, &remarks).await.map(|()| records)
+        meaning.conclude(api, &records, &remarks).await.map(|()| records)
     }
 }
 

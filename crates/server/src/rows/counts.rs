@@ -55,6 +55,11 @@ pub(super) enum Presence {
 }
 
 impl EventCounts {
+    /// How many bad ids were skipped.
+    pub fn doubts(&self) -> u64 {
+        self.bad_ids.values().sum()
+    }
+
     /// Counts those events too.
     pub fn add(&mut self, other: &Self) {
         self.events += other.events;

@@ -336,3 +336,59 @@ impl<'a> Mapper<'a> {
         self.remarks
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rows::EventRules;
+
+    /// How many sightings a feed makes of this JSON, unless it is refused.
+    fn sightings(edition: Edition, condition: Option<&str>, event: &str) -> Option<u64> {
+        let (links, nulls) = (vec!["c:c=d:d.id".into()], vec!["0".into(), "d:none".into()]);
+        let rules = EventRules {
+            links,
+            nulls,
+            condition: condition.map(Into::into),
+            ..EventRules::default()
+        };
+        let mapping = Mapping::of_edition(&rules, edition).ok()?;
+        let vouched = Vouched::default().with_free_text(edition);
+        let (mut mapper, mut row) =
+            (Mapper::new(&mapping, &vouched).in_feed(), JsonRow::new(mapping.fields(), edition));
+        row.read(format!(r#"{{"c": 1, {event}}}"#).as_bytes()).ok()?;
+        mapper.map_json(&row, |_| None, || row.judge(&vouched), |_| Ok(())).ok()?;
+        Some(mapper.counts().sightings)
+    }
+
+    #[test]
+    fn a_round_that_the_last_release_began_gives_the_rows_that_it_gave_then() {
+        for (condition, event, first, current) in [
+            (None, r#""d.id": "a", "memo": "Deleted""#, None, Some(1)),
+            (None, r#""d.id": "a", "memo": "\ud83d""#, None, Some(1)),
+            (None, r#""d.id": "undefined""#, None, Some(0)),
+            (None, r#""d.id": "7.00""#, Some(1), Some(0)),
+            (None, r#""d.id": "d:7""#, Some(1), Some(0)),
+            (None, r#""d.id": "none""#, None, Some(0)),
+            (None, r#""d": "a""#, Some(0), Some(0)),
+            (Some("n = 0"), r#""d.id": "a", "n": 0"#, Some(0), Some(1)),
+            (Some("n >= '500'"), r#""d.id": "a", "n": 99"#, Some(1), None),
+            (Some("n = '5'"), r#""d.id": "a", "n": 5.0"#, None, Some(1)),
+            (
+                Some("t < '2026-03-01 12:00'"),
+                r#""d.id": "a", "t": "2026-03-01T09:30:00Z""#,
+                Some(0),
+                Some(1),
+            ),
+            (
+                Some("t < '2026-03-01'"),
+                r#""d.id": "a", "t": "2026-02-28T23:59:59.9996Z""#,
+                Some(0),
+                Some(1),
+            ),
+        ] {
+            let found =
+                [Edition::First, Edition::Current].map(|it| sightings(it, condition, event));
+            assert_eq!(found, [first, current], "{event}");
+        }
+    }
+}

@@ -12,6 +12,8 @@
 
 use std::collections::HashMap;
 
+use tidewater_ledger::Timestamp;
+
 use super::edition::Edition;
 use super::malformed::Malformed;
 use super::quoting::{excerpt, shell_name, shell_word};
@@ -167,6 +169,11 @@ impl OtherColumn {
     /// Fails if this `value` in it says that its row is deleted.
     #[inline]
     pub fn judge(&self, value: Value) -> Result<(), Malformed> {
+        let value = match value {
+            // As MySQL's `BIT(1)` comes.
+            Value::Text(&[bit @ (0 | 1)]) => Value::Integer(bit.into()),
+            other => other,
+        };
         match self.role.says_deleted(value) {
             true => Err(deleted(&self.name, value)),
             false => Ok(()),
@@ -346,6 +353,7 @@ fn is_never(value: Value) -> bool {
     let starts = ["0000-", "0001-01-01", "1970-01-01", "9999-", "infinity"];
     matches!(value, Value::Text(text) if is_missing(text.trim_ascii()))
         || matches!(value, Value::Float(number) if number.is_nan())
+        || matches!(value, Value::Time(_) if value.time().is_some_and(|it| [Timestamp::FIRST_WRITABLE, Timestamp::LAST_WRITABLE].contains(&it)))
         || starts.iter().any(|it| value.to_string().trim_start().starts_with(it))
 }
 

@@ -7,9 +7,9 @@ use arrow_array::{
 };
 use arrow_buffer::NullBuffer;
 use arrow_cast::cast;
-use arrow_schema::{DataType, TimeUnit};
+use arrow_schema::DataType;
 
-use super::columnar::plain;
+use super::columnar::{nanoseconds_in, plain, to_judge};
 use crate::rows::{Moment, Value};
 
 pub struct Cells {
@@ -37,20 +37,21 @@ impl Cells {
             DataType::Float32 => Values::Single(column.as_primitive().clone()),
             DataType::Binary => Values::Text(column.as_binary().clone()),
             DataType::Utf8 => Values::Text(column.as_string::<i32>().clone().into()),
+            DataType::BinaryView => Values::Views(column.as_binary_view().clone()),
             DataType::Utf8View => Values::Views(column.as_string_view().clone().to_binary_view()),
-            DataType::Timestamp(unit, _) => {
-                let nanoseconds = match unit {
-                    TimeUnit::Second => 1_000_000_000,
-                    TimeUnit::Millisecond => 1_000_000,
-                    TimeUnit::Microsecond => 1000,
-                    TimeUnit::Nanosecond => 1,
-                };
-                Values::Time(cast(column, &DataType::Int64)?.as_primitive().clone(), nanoseconds)
-            }
+            DataType::Timestamp(unit, _) => Values::Time(
+                cast(column, &DataType::Int64)?.as_primitive().clone(),
+                nanoseconds_in(*unit),
+            ),
             DataType::Dictionary(_, values) => return Self::of(&cast(column, values)?),
             _ => return Self::of(&plain(column)?),
         };
         Ok(Self { nulls: column.logical_nulls(), values })
+    }
+
+    /// For a column that is only judged, and so may have any type.
+    pub fn to_judge(column: &ArrayRef) -> Result<Self> {
+        Self::of(column).or_else(|_| Self::of(&to_judge(column)?))
     }
 
     #[inline]

@@ -4,15 +4,16 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
 use arrow_array::cast::AsArray;
-use arrow_array::types::{Float64Type, Int64Type, UInt64Type};
+use arrow_array::types::{Date32Type, Float64Type, Int64Type, UInt64Type};
 use arrow_array::{Array, ArrayRef, RecordBatch, StringViewArray, make_array};
 use arrow_buffer::NullBuffer;
-use arrow_cast::{CastOptions, cast_with_options};
-use arrow_schema::{DataType, Schema};
+use arrow_cast::{CastOptions, cast, cast_with_options};
+use arrow_schema::{DataType, Schema, TimeUnit};
 
 use super::defaults::StandIns;
 use super::events::Sampler;
-use crate::rows::{Header, Malformed, OtherColumn, Value, Vouched, Wanted, printable};
+use crate::Timestamp;
+use crate::rows::{Header, Malformed, Moment, OtherColumn, Value, Vouched, Wanted, printable};
 
 pub const ROWS_AT_ONCE: usize = 4096;
 
@@ -118,6 +119,16 @@ pub fn is_judged(column: &OtherColumn, kind: &DataType) -> bool {
     }
 }
 
+/// A column that is only judged, in one of the types that [`values`] reads, whichever it has.
+pub fn to_judge(column: &ArrayRef) -> Result<ArrayRef> {
+    match column.data_type() {
+        DataType::FixedSizeBinary(_) => plain(&cast(column, &DataType::Binary)?),
+        DataType::Duration(_) => plain(&cast(column, &DataType::Int64)?),
+        _ => plain(column)
+            .or_else(|_| Ok(cast(&cast(column, &DataType::Utf8)?, &DataType::Utf8View)?)),
+    }
+}
+
 /// Shows `in_doubt` each row that a column which is not read marks as deleted.
 fn judge(
     batch: &RecordBatch,
@@ -129,10 +140,8 @@ fn judge(
     for (name, column) in flatten(&batch.project(&others)?) {
         let other =
             OtherColumn::new(name.trim(), vouched).filter(|it| is_judged(it, column.data_type()));
-        // What is neither a number, a time nor text says nothing.
-        let Some((other, column)) = other.and_then(|it| Some((it, plain(&column).ok()?))) else {
-            continue;
-        };
+        let Some(other) = other else { continue };
+        let column = to_judge(&column).with_context(|| format!("column `{}`", printable(&name)))?;
         for (row, value) in values(&column).into_iter().enumerate() {
             other.judge(value).or_else(|doubt| in_doubt(row, doubt))?;
         }
@@ -192,7 +201,18 @@ pub fn plain(column: &ArrayRef) -> Result<ArrayRef> {
         }
         &DataType::Timestamp(unit, _) => {
             let in_utc = DataType::Timestamp(unit, Some(Arc::from("+00:00")));
-            cast(&cast(&cast(column, &DataType::Int64)?, &in_utc)?, &DataType::Utf8View)?
+            let (times, range) = (cast(column, &DataType::Int64)?, writable(nanoseconds_in(unit)));
+            let times = times
+                .as_primitive::<Int64Type>()
+                .unary::<_, Int64Type>(|it| it.clamp(range.0, range.1));
+            cast(&cast(&(Arc::new(times) as ArrayRef), &in_utc)?, &DataType::Utf8View)?
+        }
+        DataType::Date32 => {
+            let (first, last) = writable(86_400 * nanoseconds_in(TimeUnit::Second));
+            let days = column
+                .as_primitive::<Date32Type>()
+                .unary::<_, Date32Type>(|it| it.clamp(first as i32, last as i32));
+            cast(&(Arc::new(days) as ArrayRef), &DataType::Utf8View)?
         }
         DataType::FixedSizeBinary(16) => {
             let cells = || column.as_fixed_size_binary().iter().flatten();
@@ -212,16 +232,33 @@ pub fn plain(column: &ArrayRef) -> Result<ArrayRef> {
         DataType::Date64 => plain(&cast(column, &DataType::Date32)?)?,
         DataType::Null
         | DataType::Boolean
-        | DataType::Date32
         | DataType::Utf8
         | DataType::LargeUtf8
-        | DataType::Utf8View
-        | DataType::Binary
-        | DataType::LargeBinary
-        | DataType::BinaryView => cast(column, &DataType::Utf8View)?,
+        | DataType::Utf8View => cast(column, &DataType::Utf8View)?,
+        DataType::Binary | DataType::LargeBinary | DataType::BinaryView => {
+            cast(column, &DataType::BinaryView)?
+        }
         DataType::Struct(_) => bail!("has fields of its own, which only `--link` reads"),
         other => bail!("must hold numbers, text or times, not {other}"),
     })
+}
+
+pub fn nanoseconds_in(unit: TimeUnit) -> i128 {
+    match unit {
+        TimeUnit::Second => 1_000_000_000,
+        TimeUnit::Millisecond => 1_000_000,
+        TimeUnit::Microsecond => 1000,
+        TimeUnit::Nanosecond => 1,
+    }
+}
+
+/// The first and the last time that text can spell, in a `unit` of so many nanoseconds. Databases store infinity
+/// beyond them.
+fn writable(unit: i128) -> (i64, i64) {
+    let in_units = |time: i128| (time / unit).clamp(i64::MIN.into(), i64::MAX.into()) as i64;
+    let [first, last] = [Timestamp::FIRST_WRITABLE.0, Timestamp::LAST_WRITABLE.0 + 1]
+        .map(|it| Moment::from(Timestamp(it)).0);
+    (in_units(first), in_units(last - 1))
 }
 
 /// The text in some `bytes` that may end with zeros, as in ClickHouse's `FixedString`. No standard UUID is such.
@@ -248,6 +285,7 @@ fn values(column: &dyn Array) -> Vec<Value<'_>> {
         }
         DataType::Int64 => all(column.as_primitive::<Int64Type>(), |it| Value::Integer(it.into())),
         DataType::Float64 => all(column.as_primitive::<Float64Type>(), Value::Float),
+        DataType::BinaryView => all(column.as_binary_view(), Value::Text),
         _ => all(column.as_string_view(), |it| Value::Text(it.as_bytes())),
     }
 }

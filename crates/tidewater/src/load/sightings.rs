@@ -136,9 +136,8 @@ impl Sightings<'_> {
                         .with_context(|| format!("column `{name}`"))
                 });
                 let cells = cells.collect::<Result<Vec<_>>>()?;
-                let judged =
-                    judged.iter().filter_map(|(other, it)| Some((other, Cells::of(it).ok()?)));
-                let judged = Vec::from_iter(judged);
+                let judged = judged.iter().map(|(other, it)| Ok((other, Cells::to_judge(it)?)));
+                let judged = judged.collect::<Result<Vec<_>>>()?;
                 for row in 0..count {
                     if row == SAMPLED {
                         rows.reserve(count / SAMPLED);

@@ -62,3 +62,25 @@ fn anything_else_is_refused_quickly_however_deep_it_is() {
     assert!(began.elapsed().as_secs() < 20);
     assert!(parse(&("a OR ".repeat(800) + "a"), Edition::Current, |_| 0).is_ok());
 }
+
+#[test]
+fn a_quoted_text_is_compared_by_value_or_refused_if_its_columns_type_would_matter() {
+    let text = |it: &'static str| Value::Text(it.as_bytes());
+    for (condition, cell, expected) in [
+        ("status = '5'", Value::Float(5.0), Some(true)),
+        ("status = '007'", Value::Integer(7), Some(true)),
+        ("status = '5'", text("50"), Some(false)),
+        ("status = '5'", text("5.0"), None),
+        ("status = '00'", text("0"), None),
+        ("status = TEXT '00'", text("0"), Some(false)),
+        ("status = 'true'", text("t"), None),
+        ("status = 'F'", text("f"), Some(false)),
+        ("status < 'm'", text("anna"), Some(true)),
+        ("status < 'm'", text("12"), None),
+        ("status < '2026-03'", text("2026-02-01"), None),
+        ("status < '2026-3-1 9:05'", text("2026-03-01 10:04:59.999999999+01"), Some(true)),
+        ("status > '9999-12-31'", text("infinity"), Some(true)),
+    ] {
+        assert_eq!(test(condition, [cell; 8]).ok().flatten(), expected, "{condition} with {cell}");
+    }
+}
