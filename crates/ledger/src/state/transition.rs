@@ -28,6 +28,9 @@ use crate::{
     BlobId, BuildStep, Computed, Cut, Failure, Incarnation, Member, NewGeneration, NodeId, Reply,
 };
 
+/// The first format in which a finished upgrade leaves no word of a way back that failed.
+const FORGETS_WAY_BACK_SINCE_FORMAT: u32 = 20;
+
 /// Applies the next log entry, whose `data` holds these `commands`.
 pub(crate) fn apply(
     state: &mut State,
@@ -110,6 +113,14 @@ impl Transition<'_> {
                     self.close_if_voted();
                 }
             }
+            Command::OwnClock { now, keep_seconds, clocks } => {
+                self.state.is_time_unshared = false;
+                self.set_clock(now, keep_seconds);
+                self.state.sections.departed_clocks = Some(clocks);
+                if self.state.doubt.take().is_some() {
+                    self.close_if_voted();
+                }
+            }
             Command::DoubtedClock { now, keep_seconds, doubt, is_unshared } => {
                 self.state.is_time_unshared = is_unshared;
                 self.set_clock(now, keep_seconds);
@@ -140,6 +151,12 @@ impl Transition<'_> {
                     builds.follow(has_saver, &mut context);
                     let aim =
                         builds.rollout.as_ref().map(|it| it.to).filter(|_| self.state.format >= 17);
+                    if aim.is_none()
+                        && self.state.has_failed_to_go_back()
+                        && self.state.format >= FORGETS_WAY_BACK_SINCE_FORMAT
+                    {
+                        self.state.builds.rejection = None;
+                    }
                     self.state.newcomer = aim.map(|to| self.state.newcomer.unwrap_or(to));
                     self.change_checkpoints(Checkpoints::drop_if_orphaned);
                     self.change_checkpoints(Checkpoints::trim_unneeded);
@@ -155,12 +172,16 @@ impl Transition<'_> {
             state.sections.leaps.follow(before, now, state.clock);
         }
         state.times.set_clock(now, keep_seconds);
+        state.sections.departed_clocks = None;
     }
 
     fn use_format(&mut self, format: u32) {
         if self.state.format < 17 && format >= 17 {
             self.state.access.tokens.keep_owners();
             self.state.epochs.ids_mut().keep_cohorts();
+        }
+        if format >= FORGETS_WAY_BACK_SINCE_FORMAT && format > self.state.format {
+            self.state.builds.rejection = None;
         }
         if format > self.state.format.max(16) {
             self.state.formats_since.push((format, self.state.open_epoch()));
@@ -221,7 +242,14 @@ impl Transition<'_> {
                 step.apply_to(&mut self.state.sections.time_limit);
                 Ok(())
             }
-            Action::Time(TimeStep::SetBack) => self.set_time_back(),
+            Action::Time(TimeStep::SetBackLosingNothing)
+                if self.state.forgotten_until().is_some() =>
+            {
+                Ok(())
+            }
+            Action::Time(TimeStep::SetBack | TimeStep::SetBackLosingNothing) => {
+                self.set_time_back()
+            }
             Action::Time(TimeStep::ForgetLeap) => {
                 self.state.sections.leaps.forget_present();
                 Ok(())
@@ -466,13 +494,19 @@ impl Transition<'_> {
                 !state.is_replaying() || state.last_closed_at() > Some(from + MOST_AHEAD_OF_CLOCKS)
             }
             Some((ClockDoubt::SetBack(_), _)) => !state.is_replaying(),
-            Some((ClockDoubt::Behind(_), _)) | None => false,
+            Some((ClockDoubt::Behind(_), _)) => false,
+            None => !state.is_replaying(),
         };
         if is_confirmed
             && epoch == state.open_epoch()
             && state.check_close_at(Some(CloseAt::Now)).is_ok()
         {
             state.doubt = None;
+            let ahead = state.sections.departed_clocks.filter(|&it| Some(it) > state.time());
+            if let Some(clocks) = ahead {
+                let keep_seconds = state.times.keep_seconds();
+                self.set_clock(clocks, keep_seconds);
+            }
         }
     }
 
