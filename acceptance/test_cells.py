@@ -5,6 +5,7 @@ import io
 import json
 import re
 import subprocess
+import sys
 from collections.abc import Iterator
 from decimal import Decimal
 from pathlib import Path
@@ -14,7 +15,7 @@ from urllib.parse import urlencode
 import pyarrow as pa
 import pytest
 import tidewater
-from loader import Loader, as_parquet
+from loader import PROGRAM, Loader, as_feather, as_parquet
 from test_python_rows import ProgressBar
 
 pytestmark = pytest.mark.filterwarnings("ignore:the table's columns")
@@ -60,7 +61,13 @@ def test_a_bad_id_refuses_its_batch_or_on_request_loses_only_its_own_link(node: 
     bad = ["undefined", "x" * 300, 1.5, {"id": 1}, "\ud83d", "device:7"]
     events, link = [{"c": it, "d": device, "k": "good"} for it, device in enumerate(bad)], f"{LINK},device:k"
     assert all("detail" in put(node, "p/0", it, link=link) for it in events)
-    counts = {"events": 6, "filtered_out": 0, "sightings": 6, "missing_ids": dict.fromkeys("cdk", 0), "bad_ids": {"d": 6}}
+    counts = {
+        "events": 6,
+        "filtered_out": 0,
+        "sightings": 6,
+        "missing_ids": dict.fromkeys("cdk", 0),
+        "bad_ids": {"d": 6},
+    }
     for _ in range(2):
         assert put(node, "p/0", *events, link=link, skip_bad_ids="true")["counts"] == counts
     assert b"tidewater_event_doubts_total 6\n" in node.request("GET", "/metrics").data
@@ -98,7 +105,9 @@ def test_an_object_that_has_another_shape_is_no_missing_id(node: Loader) -> None
             node.client.send(events, events=tidewater.Events(link))
     for where, event in ("refund IS NULL", {"d": "a", "refund": {"id": 1}}), (None, {"d": {"id": "a"}}):
         with pytest.raises(tidewater.Refused, match="is an object or a list"):
-            node.client.send([{"c": 3, "d": "a", "refund": None}, {"c": 4} | event], events=tidewater.Events(LINK, where=where))
+            node.client.send(
+                [{"c": 3, "d": "a", "refund": None}, {"c": 4} | event], events=tidewater.Events(LINK, where=where)
+            )
     assert not customers(node)
 
 
@@ -106,7 +115,12 @@ def test_a_null_word_is_for_ids_and_a_databases_null_is_never_guessed(node: Load
     file = node.write("a", "c,d,test\n1,a,0\n2,0,0\n3,unknown,0\n4,a,1\n0,a,0\n")
     node.load(file, "--link", LINK, "--null", "device:0", "--null", "device:unknown", "--where", "test = 0")
     assert customers(node) == [0, 1]
-    words = node.write("b", "c,d,approved,n\n5,a,2026-03-01,1\n6,a,\\N,1\n7,a,2026-03-01,-\n"), "--link", LINK, "--where"
+    words = (
+        node.write("b", "c,d,approved,n\n5,a,2026-03-01,1\n6,a,\\N,1\n7,a,2026-03-01,-\n"),
+        "--link",
+        LINK,
+        "--where",
+    )
     node.refuse("--null '\\N'", *words, "approved IS NOT NULL")
     node.load(*words, "approved IS NOT NULL AND n > 0", "--null", "\\N", "--null", "-")
     assert customers(node) == [0, 1, 5]
@@ -135,7 +149,10 @@ def test_assuming_judges_its_ids_as_an_input_does(node: Loader) -> None:
 
 def test_advice_is_one_word_for_a_shell_and_has_no_escapes(node: Loader) -> None:
     text = "x';echo hello;'`\x1b[2J"
-    for event, option, word in ({"d": f"{text}:null"}, "--null", f"{text}:null"), ({f"{text}deleted": 1}, "--ignore", f"{text}deleted"):
+    for event, option, word in (
+        ({"d": f"{text}:null"}, "--null", f"{text}:null"),
+        ({f"{text}deleted": 1}, "--ignore", f"{text}deleted"),
+    ):
         words = "load", node.write("a", lines({"c": 7, "d": "a"} | event)), "--link", LINK
         said, dry = node.run(*words).stderr, node.run(*words, "--dry-run")
         assert b"\x1b" not in said + dry.stdout + dry.stderr
@@ -146,14 +163,48 @@ def test_advice_is_one_word_for_a_shell_and_has_no_escapes(node: Loader) -> None
 def test_a_field_is_judged_on_whichever_line_it_first_appears(node: Loader) -> None:
     first = {"account": "customer:1"}
     for more in {"cleared_at": "2026-03-01T12:00:00Z"}, {"flagged": False}, {"review": "legit"}:
-        node.refuse("may say otherwise", node.write("a", lines(first, {"account": "customer:2"} | more)), "--input", "flags")
+        node.refuse(
+            "may say otherwise", node.write("a", lines(first, {"account": "customer:2"} | more)), "--input", "flags"
+        )
     lapsed = {"until": "2020-01-01T00:00:00Z"}
     node.refuse("`until`", node.write("a", lines(card(1), card(2) | lapsed)))
     node.load("a", "--key", "id", "--source", "cards")
-    node.refuse("--version version", node.write("a", lines(card(1), card(2, version=1))), "--key", "id", "--source", "cards")
+    node.refuse(
+        "--version version", node.write("a", lines(card(1), card(2, version=1))), "--key", "id", "--source", "cards"
+    )
     body = lines(card(1, delta=1), card(2, delta=1, epoch=5))
     assert "`epoch`" in node.request("PUT", "/v1/inputs/links/batches/p/0", body, "application/jsonl").json()["detail"]
     assert customers(node, "rings") == [1]
+
+
+def test_a_verdict_that_is_pending_does_not_hide_those_that_clear_an_account(node: Loader) -> None:
+    accounts = [f"customer:{it}" for it in range(6)]
+    for verdicts in [
+        ["pending", "confirmed", "new", "open", "escalated", "cleared"],
+        ["1", "0", "unknown", "1", "1", "1"],
+        ["1.00", "0.00"] * 3,
+        [{"fraud": it > 0} for it in range(6)],
+    ]:
+        table = pa.table({"account": accounts, "review": verdicts})
+        for saved in as_parquet(table), as_feather(table), lines(*table.to_pylist()):
+            node.refuse("may say otherwise", node.write("a", saved), "--input", "flags")
+    node.load(node.write("a", as_parquet(pa.table({"account": accounts, "cases": range(6)}))), "--input", "flags")
+    node.refuse("`sum`", node.write("a", "from,to,sum\ncustomer:7,device:a,-1\n"), "--key", "from,to", "--source", "s")
+    assert customers(node, "flags") == list(range(6))
+
+
+def test_a_dry_run_refuses_an_id_in_doubt_that_has_no_partner(node: Loader) -> None:
+    node.refuse("would be refused", node.write("a", "c,d\n1,a\nNULL,\n"), "--link", LINK, "--dry-run")
+
+
+def test_a_long_text_that_repeats_in_parquet_is_not_copied_for_each_row(node: Loader) -> None:
+    texts = pa.DictionaryArray.from_arrays([0] * 65_000, ["x" * 16_000])
+    saved = as_parquet(pa.table({"c": range(65_000), "d": [7] * 65_000, "terms": texts}), store_schema=False)
+    words = [PROGRAM, "load", node.write("a", saved), "--link", LINK, "--where", "terms IS NOT NULL", "--dry-run"]
+    # A child of this large process would count its memory too, so a small one starts the command.
+    measure = "import resource as r, subprocess as s, sys; s.check_call(sys.argv[1:]); print(r.getrusage(-1).ru_maxrss)"
+    said = subprocess.check_output([sys.executable, "-c", measure, *words], cwd=node.folder)
+    assert int(said.splitlines()[-1]) < 500 << 10
 
 
 def test_a_row_that_has_its_columns_names_is_no_second_header(node: Loader) -> None:
@@ -168,12 +219,12 @@ def test_no_cell_hides_the_marks_of_deletion_in_its_column(node: Loader) -> None
         ("valid_to", pa.timestamp("us", "UTC"), 2**63 - 1, 1767225600_000000),
         ("valid_to", pa.date32(), 2**31 - 1, 20000),
         ("is_deleted", pa.binary(1), b"\0", b"\1"),
-        ("op", pa.binary(), b"\xff", b"delete"),
+        ("status", pa.binary(), b"\xff", b"delete"),
     ]:
         table = rows.append_column(name, pa.array([live, dead], kind))
         for words in ("--input", "links"), ("--link", "from=to"):
             node.refuse("row 2", node.write("a", as_parquet(table)), *words)
-            node.load(node.write("a", as_parquet(table[:1])), *words)
+            node.load(node.write("a", as_parquet(table[:1])), *words, "--tag", str(kind))
         for sent in (table, table.to_pylist()) if "binary" in str(kind) else ():
             with pytest.raises(tidewater.Refused, match=r"row 2.*may be deleted"):
                 node.client.send(sent, events=tidewater.Events("from=to"))
@@ -183,7 +234,11 @@ def test_no_cell_hides_the_marks_of_deletion_in_its_column(node: Loader) -> None
 
 
 def test_ignoring_every_extra_column_keeps_a_keyed_rows_own(node: Loader) -> None:
-    rows = [card(1, op="link", until=None), card(2, op="delete", until=None), card(3, op="link", until="2020-01-01T00:00:00Z")]
+    rows = [
+        card(1, op="link", until=None),
+        card(2, op="delete", until=None),
+        card(3, op="link", until="2020-01-01T00:00:00Z"),
+    ]
     node.load(node.write("a", lines(*rows)), "--key", "id", "--source", "files", "--ignore", "*")
     for sent in rows, pa.Table.from_pylist(rows):
         node.client.send_keyed(sent, **KEYED, ignore="*")
@@ -191,7 +246,12 @@ def test_ignoring_every_extra_column_keeps_a_keyed_rows_own(node: Loader) -> Non
 
 
 def test_send_keyed_judges_rows_as_load_does_and_a_refusal_bars_no_versions(node: Loader) -> None:
-    for more, cause in ({"bank": "nan"}, "join strangers"), ({"bank": ""}, "'bank'"), ({"meta": {"deleted": True}}, "deleted"), ({"version": 1}, "give `version`"):
+    for more, cause in (
+        ({"bank": "nan"}, "join strangers"),
+        ({"bank": ""}, "'bank'"),
+        ({"meta": {"deleted": True}}, "deleted"),
+        ({"version": 1}, "give `version`"),
+    ):
         rows = [card(1, bank="b") | more]
         for sent in rows, pa.Table.from_pylist(rows):
             with pytest.raises(tidewater.Refused, match=cause):

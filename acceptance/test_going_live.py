@@ -41,12 +41,12 @@ def test_the_page_leads_from_a_table_and_a_topic_to_an_answer_and_an_alert(tmp_p
 
     steps = re.findall(r"```sh\n(.*?)```", PAGE, re.DOTALL)
     script = "".join(f"{step}printf '{END_OF_STEP}'\n" for step in steps) + "wait"
-    script = script.replace(":7400", f":{port}").replace("up cluster", f"up cluster --port {port}")
+    script = re.sub(r":740(\d)", lambda it: f":{port + int(it[1])}", script).replace("up cluster", f"up cluster --port {port}")
     script, receiver = script.replace("--topic payments", f"--topic {topic.name}"), Receiver()
     given = {"EXPORTED": exported.isoformat(), "BROKERS": topic.broker.address, "CASES": receiver.url}
     (tmp_path / "bin").mkdir()
     (tmp_path / "bin/tidewater").symlink_to(PROGRAM)
-    given |= {"TIDEWATER_TO": f"127.0.0.1:{port}", "PATH": f"{tmp_path}/bin:{os.environ['PATH']}"}
+    given |= {"PATH": f"{tmp_path}/bin:{os.environ['PATH']}"}
     with (said := tmp_path / "said").open("w") as output:
         shell = subprocess.Popen(
             ["bash", "-ec", script], cwd=tmp_path, env=os.environ | given, stdout=output, start_new_session=True
@@ -54,7 +54,7 @@ def test_the_page_leads_from_a_table_and_a_topic_to_an_answer_and_an_alert(tmp_p
     try:
         eventually(lambda: said.read_text().count(END_OF_STEP) == len(steps) or shell.poll() is not None)
         dry_run, _, loads, _, reply, _ = said.read_text().split(END_OF_STEP)
-        assert re.search(r'Likely placeholders.*\n  "device:unknown"', dry_run)
+        assert re.search(r"Likely placeholders.*\n  'device:unknown'", dry_run)
         assert loads.endswith("customer:7,3,1,1,1,1\ncustomer:300,2,1,1,0,1\n")
         assert json.loads(reply)["hypothetical"] and json.loads(reply)["accounts"][0].items() >= ANSWER.items()
 

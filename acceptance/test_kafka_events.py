@@ -100,7 +100,9 @@ def test_the_first_events_must_be_sound_and_then_no_payer_can_stop_it(start_clus
     assert b"tidewater_event_doubts_total 8\n" in cluster.client()._nodes.request("GET", "/metrics").data
 
     topic.disconnect()
-    topic.write(as_json({"who": 2, "card": "c", "is_deleted": False}, {"who": 3, "card": "c", "is_deleted": True}), partition=0)
+    topic.write(
+        as_json({"who": 2, "card": "c", "is_deleted": False}, {"who": 3, "card": "c", "is_deleted": True}), partition=0
+    )
     assert "--ignore is_deleted" in refusal(topic, cluster, *LINK, "--null", "NULL", SET_ASIDE)
     topic.connect(cluster, *LINK, "--where", "is_deleted IS NOT TRUE", "--may-lack", "device.id")
     tally.reaches(2 + len(events))

@@ -21,7 +21,10 @@ from loader import Loader, as_feather, as_parquet, as_stream
 
 NOON = datetime(2026, 2, 28, 12, tzinfo=UTC)
 NEAR_NOON = [timedelta(microseconds=it) for it in (0, -1, 1, 400, -400, 999_999)]
-NEAR_NOON += [timedelta(hours=12, microseconds=it) for it in (0, -1, -400, 1)] + [timedelta(days=9), timedelta(days=-40)]
+NEAR_NOON += [timedelta(hours=12, microseconds=it) for it in (0, -1, -400, 1)] + [
+    timedelta(days=9),
+    timedelta(days=-40),
+]
 TIMES = ["'2026-02-28 12:00'", "'2026-02-28T13:00:00+01:00'", "'2026-3-1'", "'2026-02-28 23:59:59.999999'"]
 TIMES += ["'2026-02-28 12:00:00 UTC'", "TIMESTAMPTZ '2026-02-28 12:00:00.0004'"]
 #: Each column's type, its values, and what a condition compares it with.
@@ -30,7 +33,11 @@ COLUMNS: dict[str, tuple[pa.DataType, list[Any], list[str]]] = {
     "big": (pa.int64(), [0, 500, 2**53, 2**53 + 1], [str(2**53 + 1), "500"]),
     "score": (pa.float32(), [0.0, 0.1, 0.3, 0.7, 0.9, 5.0], ["0.7", "0.1", "0", "5"]),
     "rate": (pa.float64(), [0.0, 0.1, 1e-7, 2.5, 1e21], ["0.1", "2.5", "0", "1e-7"]),
-    "price": (pa.decimal128(12, 2), [Decimal(it) for it in ("0.00", "9.90", "10.00", "100.05")], ["9.9", "10", "cents"]),
+    "price": (
+        pa.decimal128(12, 2),
+        [Decimal(it) for it in ("0.00", "9.90", "10.00", "100.05")],
+        ["9.9", "10", "cents"],
+    ),
     "ts": (pa.timestamp("us", "UTC"), [NOON + it for it in NEAR_NOON], TIMES),
     "day": (pa.date32(), [date(2026, 2, 28), date(2026, 3, 1), date(2026, 10, 9)], ["'2026-3-1'", "DATE '2026-02-28'"]),
     "is_test": (pa.bool_(), [True, False], ["true", "false"]),

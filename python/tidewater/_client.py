@@ -376,7 +376,7 @@ class Client:
         return _lists.table(self._nodes.request("GET", f"/v1/hubs{_at(epoch)}").data, "hubs")
 
     def links(self, of: Id | Ring, epoch: int | None = None) -> "pa.Table":
-        """``from, to, sum, until`` for an account's links, or all of a ring's, as of its epoch."""
+        """``from, to, sum, until, keys`` for an account's links, or all of a ring's, as of its epoch."""
         place = "rings" if isinstance(of, Ring) else "accounts"
         account, epoch = _account_and_epoch(of, epoch)
         return _lists.pages(self._nodes, f"/v1/{place}/{account}/links", epoch)

@@ -12,7 +12,7 @@ from urllib.parse import urlencode
 
 from ._columns import others
 from ._errors import Refused
-from ._rows import ARROW, Content, encode, refuse_lazy
+from ._rows import ARROW, Content, encode, is_table, refuse_lazy
 from ._values import SCALARS, as_field, as_id, as_shown, is_missing
 
 #: The columns of the input that events go to.
@@ -54,7 +54,13 @@ def encode_events(rows: Any, events: Events, ignore: Collection[str], allow_ids:
         duration = f"{duration // timedelta(milliseconds=1)}ms"
     single = {"time": events.time, "time_unit": events.time_unit, "for": duration, "where": events.where}
     single["skip_bad_ids"] = "true" if events.skip_bad_ids else None
-    lists = {"link": links, "null": nulls, "may_lack": may_lack, "allow_id": sorted(allow_ids), "ignore": sorted(ignore)}
+    lists = {
+        "link": links,
+        "null": nulls,
+        "may_lack": may_lack,
+        "allow_id": sorted(allow_ids),
+        "ignore": sorted(ignore),
+    }
     query = urlencode({**lists, **{name: it for name, it in single.items() if it is not None}}, doseq=True)
     fields = {it.strip().lower() for it in _named_fields(links, events)}
     if both := sorted(fields & {it.strip().lower() for it in ignore}):
@@ -66,7 +72,7 @@ def encode_events(rows: Any, events: Events, ignore: Collection[str], allow_ids:
         """None if it is not to be sent at all."""
         return name.strip().lower() in fields or (False if others([name], (), ignore) else None)
 
-    if hasattr(rows, "__arrow_c_stream__"):
+    if is_table(rows):
         from ._tables import event_streams
 
         pieces = tuple(Content(ARROW, body, True, query=query) for body in event_streams(rows, is_read))

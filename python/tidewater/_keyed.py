@@ -13,7 +13,7 @@ from ._columns import others, places, shown
 from ._errors import Refused, Rejected
 from ._failover import Nodes
 from ._pieces import check
-from ._rows import encode, refuse_lazy
+from ._rows import encode, is_table, refuse_lazy
 from ._sources import may_repeat
 from ._values import as_id, is_missing
 
@@ -70,7 +70,7 @@ class Keying:
 
     def rows(self, rows: Any) -> Any:
         """The same rows with the input's columns, and with the others that a node is to judge."""
-        if hasattr(rows, "__arrow_c_stream__"):
+        if is_table(rows):
             return self._table(rows)
         return list(self._dicts(rows))
 
@@ -99,7 +99,7 @@ class Keying:
     def _deletions(self, rows: Any, name: str, blank: str) -> Any:
         """A table whose keys are that one column, or rows such as its own. An empty part is given as `blank`."""
         rest = {"source": self.source, "version": 0, "op": "delete", "from": "", "to": "", "until": ""}
-        if not hasattr(rows, "__arrow_c_stream__"):
+        if not is_table(rows):
             parts = (it["key"] for it in dataclasses.replace(self, key=[name], ignore=["*"])._dicts(rows))
             return [rest | {"key": part or blank} for part in parts]
         import pyarrow as pa
@@ -127,7 +127,9 @@ class Keying:
         wanted += [self.version] if isinstance(self.version, str) else []
         read = dict(zip(wanted, places(names, wanted, ["*"]), strict=True))
         if "version" in present and isinstance(self.version, int) and "version" not in map(str.lower, self.key):
-            raise Refused('the rows have a `version`, but would count in their order; give `version`, or `ignore` it')
+            raise Refused("the rows have a `version`, but would count in their order; give `version`, or `ignore` it")
+        if "sum" in present and "sum" not in map(str.lower, read):
+            raise Refused("a row whose `sum` is not above zero would be linked; leave those out, and `ignore` it")
         judged = shown(names, read.values(), self.ignore)
         return read, [at for at in judged if str(names[at]).strip().lower() not in KEYED_COLUMNS]
 
@@ -209,7 +211,7 @@ def whole(rows: Any, replace: bool) -> Any:
     except TypeError:
         raise Refused(f"a {type(rows).__name__} may give its rows only once; send a list or a table") from None
     if not may_repeat(rows):
-        if hasattr(rows, "__arrow_c_stream__"):
+        if is_table(rows):
             import pyarrow as pa
 
             rows = pa.table(rows)

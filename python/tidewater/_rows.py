@@ -2,6 +2,7 @@
 
 import csv
 import io
+import sys
 from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence, Sized
 from dataclasses import dataclass, field, replace
 from typing import Any, Protocol, cast
@@ -57,7 +58,7 @@ def encode(
 ) -> Content:
     """A batch that holds the named columns. Those among `ids` hold accounts."""
     query = urlencode([("allow_id", it) for it in sorted(allow_ids)])
-    if hasattr(rows, "__arrow_c_stream__"):
+    if is_table(rows):
         # Only tables need pyarrow.
         from ._tables import streams
 
@@ -76,6 +77,12 @@ def encode(
     header_ends = text.tell()
     writer.writerows(_checked(rows, columns, ids, ignore, others))
     return Content("text/csv", text.getvalue().encode(), text.tell() > header_ends, shown=others.end(), query=query)
+
+
+def is_table(rows: object) -> bool:
+    """Older frames do not speak Arrow's C interface."""
+    frames = (getattr(sys.modules.get(it), "DataFrame", ()) for it in ("pandas", "polars"))
+    return hasattr(rows, "__arrow_c_stream__") or any(isinstance(rows, it) for it in frames)
 
 
 def refuse_lazy(rows: object) -> None:

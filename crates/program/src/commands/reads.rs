@@ -29,6 +29,9 @@ pub enum Reads {
         /// Answer as if these two accounts were linked. It may be given up to 100 times, and nothing is stored.
         #[arg(long, num_args = 2, value_names = ["ACCOUNT", "OTHER"])]
         assuming: Vec<String>,
+        /// A real id of such a link, though it looks like a missing value or a rounded number. May be repeated.
+        #[arg(long, value_name = "ID", requires = "assuming", allow_hyphen_values = true)]
+        allow_id: Vec<String>,
         #[command(flatten)]
         flags: Flags,
     },
@@ -156,14 +159,16 @@ impl Line for Ring<String> {
 impl Reads {
     pub async fn run(self) -> Result<()> {
         match self {
-            Self::Lookup { accounts, assuming, flags } => {
+            Self::Lookup { accounts, assuming, allow_id, flags } => {
                 let printer =
                     Printer::new(flags, "account,ring,size,flagged")?.with_kinds().await?;
                 let mut printer = Printer { has_muted: true, ..printer };
                 let (links, are_numbers) = (assuming.as_chunks().0, printer.ids.are_numbers());
                 match accounts.is_empty() {
-                    true => printer.look_up(ids_of_standard_input(are_numbers), links).await,
-                    false => printer.look_up(accounts.into_iter().map(Ok), links).await,
+                    true => {
+                        printer.look_up(ids_of_standard_input(are_numbers), links, &allow_id).await
+                    }
+                    false => printer.look_up(accounts.into_iter().map(Ok), links, &allow_id).await,
                 }
             }
             Self::Rings { min_size, max_size, flagged, limit, flags } => {
@@ -235,10 +240,13 @@ impl Printer {
         &mut self,
         mut ids: impl Iterator<Item = Result<String>>,
         assuming: &[[String; 2]],
+        allowed_ids: &[String],
     ) -> Result<()> {
         loop {
             let some: Vec<String> = ids.by_ref().take(IDS_AT_A_TIME).collect::<Result<_>>()?;
-            self.page(self.rings().lookup_assuming(&some, assuming).await?)?;
+            self.page(
+                self.rings().allowing_ids(allowed_ids).lookup_assuming(&some, assuming).await?,
+            )?;
             if some.len() < IDS_AT_A_TIME {
                 return Ok(());
             }

@@ -63,11 +63,13 @@ pub fn read(
     each: &mut impl EachRow,
 ) -> Result<Header> {
     let (header, mut rows) = (columnar::header(&reader.schema(), wanted)?, 0);
-    each.begin(&header)?;
+    let columns = columnar::begin(&reader.schema(), &header, each)?;
     for batch in reader {
         let batch = batch?;
         let stand_ins = each.stand_ins();
-        stand_ins.retain(|it| columnar::all_values(batch.column(it.at), |value| it.fits(value)));
+        stand_ins.retain(|it| {
+            batch.project(&[columns[it.at]]).is_ok_and(|column| columnar::show(it, &column))
+        });
         columnar::read(&batch, &header, &mut rows, each)?;
     }
     Ok(header)

@@ -8,9 +8,9 @@ use arrow_array::types::{Date32Type, Float64Type, Int64Type, UInt64Type};
 use arrow_array::{Array, ArrayRef, RecordBatch, StringViewArray, make_array};
 use arrow_buffer::NullBuffer;
 use arrow_cast::{CastOptions, cast, cast_with_options};
-use arrow_schema::{DataType, Schema, TimeUnit};
+use arrow_schema::{DataType, Schema, SchemaRef, TimeUnit};
 
-use super::defaults::StandIns;
+use super::defaults::{StandIn, StandIns};
 use super::events::Sampler;
 use crate::Timestamp;
 use crate::rows::{Header, Malformed, Moment, OtherColumn, Value, Vouched, Wanted, printable};
@@ -176,11 +176,30 @@ pub fn flatten(batch: &RecordBatch) -> Vec<(String, ArrayRef)> {
     flat
 }
 
-/// Whether the column holds plain values, of which all pass the `test`.
-pub fn all_values(column: &ArrayRef, mut test: impl FnMut(Value) -> bool) -> bool {
+/// Begins a file. A field of a struct may stand in for a missing column too. Returns the column of each stand-in's place.
+pub fn begin(schema: &SchemaRef, header: &Header, each: &mut impl EachRow) -> Result<Vec<usize>> {
+    let (mut all, mut columns) = (header.clone(), Vec::from_iter(0..header.names.len()));
+    let empty = RecordBatch::new_empty(schema.clone());
+    for at in (0..header.names.len()).filter(|&at| empty.column(at).as_struct_opt().is_some()) {
+        for (name, _) in flatten(&empty.project(&[at])?) {
+            all.names.push(name);
+            columns.push(at);
+        }
+    }
+    each.begin(&all).map(|()| columns)
+}
+
+/// Shows a `stand_in` its values in a batch that has just its `column`, and says whether later ones still matter.
+pub fn show(stand_in: &mut StandIn, column: &RecordBatch) -> bool {
+    let fields = flatten(column);
+    let Some((_, column)) =
+        fields.iter().find(|it| it.0.trim_ascii() == stand_in.name.trim_ascii())
+    else {
+        return false;
+    };
     (0..column.len()).step_by(ROWS_AT_ONCE).all(|start| {
         let some = column.slice(start, ROWS_AT_ONCE.min(column.len() - start));
-        plain(&some).is_ok_and(|it| values(&it).into_iter().all(&mut test))
+        plain(&some).is_ok_and(|it| values(&it).into_iter().all(|it| stand_in.fits(it)))
     })
 }
 

@@ -143,6 +143,7 @@ impl Columns {
         if let Some((name, _)) = all.iter().find(|(name, column)| column.names != [**name]) {
             bail!("with `--key`, give `--{name}` in place of `--columns {name}=…`");
         }
+        self.refuse(SUM, "a row would be linked even if that is not above zero; leave out that column and those rows");
         Ok(key.iter().map(|it| self.want(it)).collect())
     }
 

@@ -19,6 +19,9 @@ pub const SUM: &str = "sum";
 /// The names of folders that are numbered from 0.
 const COUNTERS: &str = "hour hr hh minute min second part partition shard bucket batch";
 
+/// A column that stands in for another may have so many words that mean neither its default nor the opposite.
+const MOST_OTHER_WORDS: usize = 3;
+
 /// A column that a file may lack. The lists are words with spaces between them.
 struct Optional {
     column: &'static str,
@@ -28,6 +31,8 @@ struct Optional {
     /// What such a column may hold for the default, and for its opposite.
     same: &'static str,
     opposite: &'static str,
+    /// Whether one word for the opposite counts, whatever else its column holds. Words for a deletion always do.
+    heeds_any_word: bool,
 }
 
 static OPTIONAL: [Optional; 2] = [
@@ -37,6 +42,7 @@ static OPTIONAL: [Optional; 2] = [
         names: "delta deltas sum diff sign op operation change changetype",
         same: "1 +1 + i c r u add added insert inserted create created update updated link linked",
         opposite: "-1 - d del delete deleted remove removed unlink unlinked",
+        heeds_any_word: false,
     },
     Optional {
         column: "value",
@@ -44,6 +50,7 @@ static OPTIONAL: [Optional; 2] = [
         names: "value values flag flagged ignored cleared clearedat label verdict",
         same: "1 + true t yes y fraud flagged confirmed",
         opposite: "0 -1 - false no n f legit legitimate cleared",
+        heeds_any_word: true,
     },
 ];
 
@@ -68,9 +75,15 @@ pub struct StandIns(Vec<StandIn>);
 pub struct StandIn {
     /// Its place in the header.
     pub at: usize,
-    name: String,
+    pub name: String,
     missing: &'static Optional,
     has_opposite: bool,
+    /// Whether that was a word, and no mere digit or letter.
+    is_plain_opposite: bool,
+    /// Its first values that mean neither.
+    other_words: Vec<Vec<u8>>,
+    /// Whether it has too many of those.
+    is_varied: bool,
 }
 
 impl Defaults {
@@ -122,8 +135,15 @@ impl Defaults {
             if !given.is_empty() {
                 continue;
             }
-            let stand_in =
-                |at, name: &str| StandIn { at, name: name.into(), missing, has_opposite: false };
+            let stand_in = |at, name: &str| StandIn {
+                at,
+                name: name.into(),
+                missing,
+                has_opposite: false,
+                is_plain_opposite: false,
+                other_words: Vec::new(),
+                is_varied: false,
+            };
             for folder in self.folders.0.iter().filter(|it| !self.vouched.has_column(&it.name)) {
                 let mut column = stand_in(0, &folder.name);
                 let is_doubt =
@@ -169,11 +189,11 @@ impl StandIns {
 }
 
 impl StandIn {
-    /// Takes note of a value, and says whether the missing column could have held it.
+    /// Takes note of a value, and says whether later ones still matter.
     pub fn fits(&mut self, value: Value) -> bool {
         let mut digits = itoa::Buffer::new();
         let word = match value {
-            Value::Text(text) => text.trim_ascii(),
+            Value::Text(text) => without_zero_fraction(text.trim_ascii()),
             Value::Integer(number) => digits.format(number).as_bytes(),
             Value::Float(number) if number.fract() == 0.0 => {
                 digits.format(number as i64).as_bytes()
@@ -181,10 +201,20 @@ impl StandIn {
             Value::Float(_) | Value::Time(_) => return false,
             Value::Null => b"",
         };
-        let word = word.strip_suffix(b".0").unwrap_or(word);
-        let is_opposite = has_word(self.missing.opposite, word);
-        self.has_opposite |= is_opposite;
-        is_opposite || has_word(self.missing.same, word) || is_missing(word)
+        let is_word = word.len() > 1 && word[0].is_ascii_alphabetic();
+        if has_word(self.missing.opposite, word) {
+            self.has_opposite |= is_word || !self.is_varied;
+            self.is_plain_opposite |= is_word;
+        } else if !has_word(self.missing.same, word) && !is_missing(word) && !self.is_varied {
+            // A verdict may be `pending`, but a column of any number or of many words holds none.
+            if !self.other_words.iter().any(|it| it == word) {
+                self.other_words.push(word.into());
+            }
+            self.is_varied =
+                !is_word || word.len() < 3 || self.other_words.len() > MOST_OTHER_WORDS;
+            self.has_opposite &= self.is_plain_opposite || !self.is_varied;
+        }
+        !self.is_varied || self.missing.heeds_any_word
     }
 
     /// Whether the `folder` seems to give its rows the opposite of the default.
@@ -195,7 +225,9 @@ impl StandIn {
         // One character says little: `region=0` is no verdict, as `region=2` beside it shows.
         folder.value.len() > 1
             || !has_word(COUNTERS, folder.name.as_bytes())
-                && folder.values_beside().all(|it| self.fits(Value::Text(it.as_bytes())))
+                && folder
+                    .values_beside()
+                    .all(|it| self.fits(Value::Text(it.as_bytes())) && !self.is_varied)
     }
 
     fn refusal(&self) -> Error {
@@ -208,6 +240,11 @@ impl StandIn {
              `--ignore {word}`"
         )
     }
+}
+
+fn without_zero_fraction(number: &[u8]) -> &[u8] {
+    let zeros = number.iter().rev().take_while(|it| **it == b'0').count();
+    number[..number.len() - zeros].strip_suffix(b".").unwrap_or(number)
 }
 
 fn has_word(words: &str, word: &[u8]) -> bool {

@@ -27,7 +27,7 @@ const MAGIC: &str = "PAR1";
 pub fn read(file: &File, wanted: &Wanted, each: &mut impl EachRow) -> Result<Header> {
     let mut footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
     let (stated, header) = (check(file, &footer)?, columnar::header(footer.schema(), wanted)?);
-    each.begin(&header)?;
+    let places = columnar::begin(footer.schema(), &header, each)?;
     footer = with_unit(&footer, TimeUnit::Second, |_| true)?;
     for &at in header.positions.iter().flatten() {
         let column = &footer.parquet_schema().root_schema().get_fields()[at];
@@ -37,12 +37,8 @@ pub fn read(file: &File, wanted: &Wanted, each: &mut impl EachRow) -> Result<Hea
         }
     }
     each.stand_ins().retain(|it| {
-        columns(file, &footer, [it.at]).is_ok_and(|mut batches| {
-            batches.all(|batch| {
-                batch.is_ok_and(|batch| {
-                    columnar::all_values(batch.column(0), |value| it.fits(value))
-                })
-            })
+        columns(file, &footer, [places[it.at]]).is_ok_and(|mut batches| {
+            batches.all(|batch| batch.is_ok_and(|batch| columnar::show(it, &batch)))
         })
     });
     let mut rows = 0;
@@ -80,6 +76,17 @@ impl Leaves {
         let footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
         let rows = check(file, &footer)?;
         let footer = with_unit(&footer, TimeUnit::Microsecond, |_| true)?;
+        // Views share a text that repeats, so that rows take no more room than they do in the file.
+        let as_views = |kind: &DataType, stored| match kind {
+            DataType::Utf8 | DataType::LargeUtf8 if stored == Type::BYTE_ARRAY => {
+                Some(DataType::Utf8View)
+            }
+            DataType::Binary | DataType::LargeBinary if stored == Type::BYTE_ARRAY => {
+                Some(DataType::BinaryView)
+            }
+            _ => None,
+        };
+        let footer = retyped(&footer, |_| true, as_views)?;
         let mut leaves = Vec::new();
         footer.schema().fields().filter_leaves(|at, field| {
             let column = footer.parquet_schema().column(at);
@@ -156,30 +163,40 @@ fn with_unit(
     unit: TimeUnit,
     is_chosen: impl Fn(usize) -> bool,
 ) -> Result<ArrowReaderMetadata> {
-    fn retyped(field: &FieldRef, stored: &TypePtr, unit: TimeUnit) -> FieldRef {
-        let kind = match field.data_type() {
+    retyped(footer, is_chosen, |_, stored| {
+        (stored == Type::INT96).then_some(DataType::Timestamp(unit, None))
+    })
+}
+
+/// Has the chosen columns, or their structs' fields, read in any type that `kind` makes of their own and their stored one.
+fn retyped(
+    footer: &ArrowReaderMetadata,
+    is_chosen: impl Fn(usize) -> bool,
+    kind: impl Fn(&DataType, Type) -> Option<DataType>,
+) -> Result<ArrowReaderMetadata> {
+    fn changed(
+        field: &FieldRef,
+        stored: &TypePtr,
+        kind: &impl Fn(&DataType, Type) -> Option<DataType>,
+    ) -> FieldRef {
+        let new = match field.data_type() {
             DataType::Struct(fields) if stored.is_group() => {
                 let fields = fields.iter().zip(stored.get_fields());
-                DataType::Struct(
-                    fields.map(|(field, stored)| retyped(field, stored, unit)).collect(),
-                )
+                Some(DataType::Struct(
+                    fields.map(|(field, stored)| changed(field, stored, kind)).collect(),
+                ))
             }
-            kind if !kind.is_nested()
-                && stored.is_primitive()
-                && stored.get_physical_type() == Type::INT96 =>
-            {
-                DataType::Timestamp(unit, None)
+            own if !own.is_nested() && stored.is_primitive() => {
+                kind(own, stored.get_physical_type())
             }
-            _ => return field.clone(),
+            _ => None,
         };
-        Arc::new((**field).clone().with_data_type(kind))
+        new.map_or_else(|| field.clone(), |it| Arc::new((**field).clone().with_data_type(it)))
     }
     let mut fields = footer.schema().fields().to_vec();
     let stored = footer.parquet_schema().root_schema().get_fields();
-    for (_, (field, stored)) in
-        fields.iter_mut().zip(stored).enumerate().filter(|it| is_chosen(it.0))
-    {
-        *field = retyped(field, stored, unit);
+    for at in (0..fields.len().min(stored.len())).filter(|&at| is_chosen(at)) {
+        fields[at] = changed(&fields[at], &stored[at], &kind);
     }
     if fields[..] == footer.schema().fields()[..] {
         return Ok(footer.clone());
