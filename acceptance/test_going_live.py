@@ -41,7 +41,8 @@ def test_the_page_leads_from_a_table_and_a_topic_to_an_answer_and_an_alert(tmp_p
 
     steps = re.findall(r"```sh\n(.*?)```", PAGE, re.DOTALL)
     script = "".join(f"{step}printf '{END_OF_STEP}'\n" for step in steps) + "wait"
-    script = re.sub(r":740(\d)", lambda it: f":{port + int(it[1])}", script).replace("up cluster", f"up cluster --port {port}")
+    script = re.sub(r":740(\d)", lambda it: f":{port + int(it[1])}", script)
+    script = script.replace("up cluster", f"up cluster --port {port}")
     script, receiver = script.replace("--topic payments", f"--topic {topic.name}"), Receiver()
     given = {"EXPORTED": exported.isoformat(), "BROKERS": topic.broker.address, "CASES": receiver.url}
     (tmp_path / "bin").mkdir()

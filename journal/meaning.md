@@ -25,6 +25,8 @@ None was timed. They were compared on the 20 marks in `meaning.rs`'s tests, and 
 Ids are judged by their letters alone, so `(null)`, `<NA>` and `#N/A` need no entry of their own. `unknown` and `0`
 pass, since people and not tools write those. `hubs` finds them.
 
+[Typed cells](typed-cells.md) narrowed this for events and feeds, whose text people type.
+
 The last option still knows only English. A column `geloescht` passes with a note. `load` keeps its older check of whole
 columns for another question: whether a column stands in for a missing `delta` or `value`.
 

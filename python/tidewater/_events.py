@@ -135,5 +135,7 @@ def _spelled(value: Any) -> object:
     if isinstance(value, Decimal) and value != value.to_integral_value():
         return float(value)
     kind = getattr(getattr(value, "dtype", None), "kind", "")
-    # Widened as a number, a float32 of 0.7 would be less than 0.7.
-    return {"M": str, "b": bool, "f": lambda it: float(str(it))}.get(kind, as_id)(value)
+    if kind == "f":
+        # Widened as a number, a float32 of 0.7 would be less than 0.7.
+        return float(str(value))
+    return str(value) if kind == "M" else bool(value) if kind == "b" else as_id(value)

@@ -75,7 +75,7 @@ def encode(
     writer = csv.writer(text, lineterminator="\r\n")
     writer.writerow(columns)
     header_ends = text.tell()
-    writer.writerows(_checked(rows, columns, ids, ignore, others))
+    writer.writerows(_checked(cast(Iterable[Any], rows), columns, ids, ignore, others))
     return Content("text/csv", text.getvalue().encode(), text.tell() > header_ends, shown=others.end(), query=query)
 
 

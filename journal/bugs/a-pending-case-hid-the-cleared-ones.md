@@ -1,0 +1,16 @@
+# One `pending` case made `load` flag the cleared accounts
+
+**Fixed.**
+
+**How it showed.** An independent test of the clients found it. A `status` of `confirmed` and `cleared` was refused, but
+not with one `pending` among them. Nor were `0.00`, a struct's field, or a `sum` below zero under `--key`.
+
+**Cause.** One unknown word dropped a column from doubt.
+
+**Fix.** For flags, one word such as `cleared` or `false` counts, whatever else its column holds. Digits and letters
+count beside up to three other words. A struct's fields are columns, and `--key` refuses a `sum`.
+
+**Not chosen.** To give no default beside any unnamed column would refuse the manual's own list of fraudsters, which has
+a `reason`.
+
+**Test.** `test_a_verdict_that_is_pending_does_not_hide_those_that_clear_an_account`.
