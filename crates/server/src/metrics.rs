@@ -32,6 +32,7 @@ pub(crate) struct Metrics {
     /// How long an event waited for the control thread.
     pub(crate) control_delay: Histogram,
     pub(crate) generations: Counter,
+    pub(crate) doubts: Counter,
     close_to_fed: Histogram,
     close_to_announcement: Histogram,
     iterations: Histogram,
@@ -121,6 +122,7 @@ impl Metrics {
             generations: Counter::default(),
             rows_by_input: Family::default(),
             requests: Family::default(),
+            doubts: Counter::default(),
             reads: Family::new_with_constructor(timer),
             registry,
         };
@@ -142,6 +144,8 @@ impl Metrics {
             self.reads.clone(),
         );
         registry.register("generations", "Generations joined", self.generations.clone());
+        let help = "Bad ids skipped, and events applied though they may be deleted";
+        registry.register("event_doubts", help, self.doubts.clone());
         registry.register("http_requests", "Replies to clients", self.requests.clone());
         registry.register(
             "peer_disconnections",

@@ -145,7 +145,9 @@ impl Meaning {
             shown::refuse_lacking(api, self.producer.as_deref(), mapping, remarks).await?;
         }
         if self.producer.is_some() {
-            let _doubts = self.doubts + records.events.as_ref().map_or(0, |it| it.doubts()); //METRIC
+            api.metrics
+                .doubts
+                .inc_by(self.doubts + records.events.as_ref().map_or(0, |it| it.doubts()));
         }
         Ok(())
     }
