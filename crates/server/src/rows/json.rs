@@ -98,7 +98,8 @@ impl JsonRow {
         self.names.clear();
         self.values.clear();
         // Text that was cut within a character spoils only its own field.
-        let line = String::from_utf8_lossy(line);
+        let line =
+            str::from_utf8(line).map_or_else(|_| String::from_utf8_lossy(line), Cow::Borrowed);
         (self.is_mended, self.is_whole) = (matches!(line, Cow::Owned(_)), true);
         Object { row: self, path: 0..0, depth: 0 }.read(&line).map_err(|error| {
             let why = error.to_string().replace("line 1 ", "");
