@@ -172,7 +172,8 @@ fn asked_in<I: Spelling + DeserializeOwned>(
         }
         let link = naming.list(&name, link, 2)?;
         // An input would refuse such a link, so the answer would be one that can never come true.
-        if let Some(why) = link.iter().find_map(|it| vouched.doubt_about(&it.1)) {
+        let mut texts = link.iter().filter(|_| !naming.0.are_numbers());
+        if let Some(why) = texts.find_map(|it| vouched.doubt_about(&it.1)) {
             return Err(Problem::bad_request(format!(
                 "in `{name}`, {why}; a look-up takes `allow_ids`"
             )));
