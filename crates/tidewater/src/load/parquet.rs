@@ -6,7 +6,7 @@ use std::sync::Arc;
 use anyhow::{Result, ensure};
 use arrow_array::cast::AsArray;
 use arrow_array::types::TimestampSecondType;
-use arrow_schema::{DataType, Schema, TimeUnit};
+use arrow_schema::{DataType, FieldRef, Schema, TimeUnit};
 use parquet::arrow::ProjectionMask;
 use parquet::arrow::arrow_reader::{
     ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader,
@@ -14,6 +14,7 @@ use parquet::arrow::arrow_reader::{
 };
 use parquet::basic::{Compression, Type};
 use parquet::file::metadata::ColumnChunkMetaData;
+use parquet::schema::types::TypePtr;
 
 use super::columnar::{self, EachRow, ROWS_AT_ONCE};
 use super::seam;
@@ -26,23 +27,18 @@ const MAGIC: &str = "PAR1";
 pub fn read(file: &File, wanted: &Wanted, each: &mut impl EachRow) -> Result<Header> {
     let mut footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
     let (stated, header) = (check(file, &footer)?, columnar::header(footer.schema(), wanted)?);
-    each.begin(&header)?;
-    for at in 0..header.names.len() {
+    let places = columnar::begin(footer.schema(), &header, each)?;
+    footer = with_unit(&footer, TimeUnit::Second, |_| true)?;
+    for &at in header.positions.iter().flatten() {
         let column = &footer.parquet_schema().root_schema().get_fields()[at];
         if column.is_primitive() && column.get_physical_type() == Type::INT96 {
-            footer = with_unit(&footer, at, TimeUnit::Second)?;
-            if header.positions.contains(&Some(at)) {
-                footer = with_unit(&footer, at, finest_unit(columns(file, &footer, [at])?)?)?;
-            }
+            footer =
+                with_unit(&footer, finest_unit(columns(file, &footer, [at])?)?, |it| it == at)?;
         }
     }
     each.stand_ins().retain(|it| {
-        columns(file, &footer, [it.at]).is_ok_and(|mut batches| {
-            batches.all(|batch| {
-                batch.is_ok_and(|batch| {
-                    columnar::all_values(batch.column(0), |value| it.fits(value))
-                })
-            })
+        columns(file, &footer, [places[it.at]]).is_ok_and(|mut batches| {
+            batches.all(|batch| batch.is_ok_and(|batch| columnar::show(it, &batch)))
         })
     });
     let mut rows = 0;
@@ -77,15 +73,20 @@ pub struct Leaves {
 
 impl Leaves {
     pub fn of(file: &File) -> Result<Self> {
-        let mut footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
+        let footer = ArrowReaderMetadata::load(file, ArrowReaderOptions::new())?;
         let rows = check(file, &footer)?;
-        for (at, column) in
-            footer.clone().parquet_schema().root_schema().get_fields().iter().enumerate()
-        {
-            if column.is_primitive() && column.get_physical_type() == Type::INT96 {
-                footer = with_unit(&footer, at, TimeUnit::Microsecond)?;
+        let footer = with_unit(&footer, TimeUnit::Microsecond, |_| true)?;
+        // Views share a text that repeats, so that rows take no more room than they do in the file.
+        let as_views = |kind: &DataType, stored| match kind {
+            DataType::Utf8 | DataType::LargeUtf8 if stored == Type::BYTE_ARRAY => {
+                Some(DataType::Utf8View)
             }
-        }
+            DataType::Binary | DataType::LargeBinary if stored == Type::BYTE_ARRAY => {
+                Some(DataType::BinaryView)
+            }
+            _ => None,
+        };
+        let footer = retyped(&footer, |_| true, as_views)?;
         let mut leaves = Vec::new();
         footer.schema().fields().filter_leaves(|at, field| {
             let column = footer.parquet_schema().column(at);
@@ -156,14 +157,50 @@ fn columns(
     Ok(builder.with_projection(mask).with_batch_size(ROWS_AT_ONCE).build()?)
 }
 
-/// Has a column of INT96, in which Spark, Hive and Impala write times, read in this unit.
+/// Has INT96, in which Spark, Hive and Impala write times, read in this unit, at any depth of the chosen columns.
 fn with_unit(
     footer: &ArrowReaderMetadata,
-    at: usize,
     unit: TimeUnit,
+    is_chosen: impl Fn(usize) -> bool,
 ) -> Result<ArrowReaderMetadata> {
+    retyped(footer, is_chosen, |_, stored| {
+        (stored == Type::INT96).then_some(DataType::Timestamp(unit, None))
+    })
+}
+
+/// Has the chosen columns, or their structs' fields, read in any type that `kind` makes of their own and their stored one.
+fn retyped(
+    footer: &ArrowReaderMetadata,
+    is_chosen: impl Fn(usize) -> bool,
+    kind: impl Fn(&DataType, Type) -> Option<DataType>,
+) -> Result<ArrowReaderMetadata> {
+    fn changed(
+        field: &FieldRef,
+        stored: &TypePtr,
+        kind: &impl Fn(&DataType, Type) -> Option<DataType>,
+    ) -> FieldRef {
+        let new = match field.data_type() {
+            DataType::Struct(fields) if stored.is_group() => {
+                let fields = fields.iter().zip(stored.get_fields());
+                Some(DataType::Struct(
+                    fields.map(|(field, stored)| changed(field, stored, kind)).collect(),
+                ))
+            }
+            own if !own.is_nested() && stored.is_primitive() => {
+                kind(own, stored.get_physical_type())
+            }
+            _ => None,
+        };
+        new.map_or_else(|| field.clone(), |it| Arc::new((**field).clone().with_data_type(it)))
+    }
     let mut fields = footer.schema().fields().to_vec();
-    fields[at] = Arc::new((*fields[at]).clone().with_data_type(DataType::Timestamp(unit, None)));
+    let stored = footer.parquet_schema().root_schema().get_fields();
+    for at in (0..fields.len().min(stored.len())).filter(|&at| is_chosen(at)) {
+        fields[at] = changed(&fields[at], &stored[at], &kind);
+    }
+    if fields[..] == footer.schema().fields()[..] {
+        return Ok(footer.clone());
+    }
     let options = ArrowReaderOptions::new().with_schema(Arc::new(Schema::new(fields)));
     Ok(ArrowReaderMetadata::try_new(footer.metadata().clone(), options)?)
 }
