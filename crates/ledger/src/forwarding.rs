@@ -65,6 +65,7 @@ impl Forwarder {
             && self.sent_bytes < ALLOWANCE_BYTES / config.nodes as usize
             && self.sent.values().next().is_none_or(|oldest| now < oldest.at + late)
             && state.is_ready_for(batch)
+            && batch.room.is_none_or(|room| room.turn.is_none())
     }
 
     pub fn send(
@@ -121,7 +122,9 @@ impl Forwarder {
     /// Turns into an unknown outcome any refusal that speaks only for this node's copy of a batch.
     /// Once `term` is a later one, a deposed leader's log may give the id to the forwarded copy.
     pub fn soften_refusals(&mut self, term: u64, effects: &mut [Effect]) {
-        use Failure::{DifferentContents, EpochClosed, Forgotten};
+        use Failure::{
+            DifferentContents, EpochClosed, Forgotten, NoRoom, NoRoomAhead, NoRoomInDoubt,
+        };
         for effect in effects {
             if let Effect::Answer { ticket, result } = effect
                 && let Some(forwarded_in) = self.in_doubt.remove(ticket)
@@ -129,6 +132,10 @@ impl Forwarder {
                 match result {
                     Ok(_) | Err(EpochClosed { .. } | Forgotten) => {}
                     Err(DifferentContents) if forwarded_in == term => {}
+                    Err(NoRoom) => *result = Err(NoRoomInDoubt { ahead_of: None }),
+                    Err(NoRoomAhead { open }) => {
+                        *result = Err(NoRoomInDoubt { ahead_of: Some(*open) })
+                    }
                     Err(_) => *result = Err(Failure::TimedOut),
                 }
             }

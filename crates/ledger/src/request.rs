@@ -173,6 +173,12 @@ pub enum Failure {
         /// The epoch that was open.
         open: Epoch,
     },
+    /// Either of those, for a batch of which a copy that went to the leader may yet apply.
+    #[error("the cluster has no room for this batch just now; send it again, with the same id")]
+    NoRoomInDoubt {
+        /// The epoch that was open, if the batch is pinned to a later one.
+        ahead_of: Option<Epoch>,
+    },
     /// Too few nodes stored their fragments.
     #[error("too few nodes could store the data; {}", match disks_full {
         true => "free some disk space, then send it again",
@@ -282,7 +288,7 @@ pub enum Failure {
 impl Failure {
     /// Whether this attempt is certain never to apply. If not, its outcome is unknown.
     pub fn is_refusal(&self) -> bool {
-        !matches!(self, Self::TimedOut | Self::Forgotten)
+        !matches!(self, Self::TimedOut | Self::Forgotten | Self::NoRoomInDoubt { .. })
     }
 }
 

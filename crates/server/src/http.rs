@@ -17,6 +17,7 @@ mod extract;
 mod formation;
 mod framing;
 mod guard;
+mod holding;
 mod known_ranks;
 mod meaning;
 mod metered;

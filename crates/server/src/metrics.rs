@@ -1,5 +1,7 @@
 //! Every Prometheus metric of a node, in one place.
 
+mod holds;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,6 +15,8 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use tidewater_cluster::{Announcement, Backpressure, NodeId, Resource, Statistics, Status, Timing};
 
+use self::holds::Holds;
+pub(crate) use self::holds::Until;
 use tidewater_cluster::Lane;
 
 type Labelled<M, const N: usize> = Family<[(&'static str, String); N], M>;
@@ -26,6 +30,7 @@ pub(crate) struct Metrics {
     registry: Registry,
     pub(crate) traffic: Traffic,
     pub(crate) syncs: Syncs,
+    pub(crate) holds: Holds,
     /// From a parsed batch to its acknowledgement.
     pub(crate) acknowledge: Histogram,
     pub(crate) parse: Histogram,
@@ -117,6 +122,7 @@ impl Metrics {
             ),
             traffic: Traffic::default(),
             syncs: Syncs { log: sync_timer(), urgent: sync_timer(), bulk: sync_timer() },
+            holds: Holds::default(),
             rows: Counter::default(),
             generations: Counter::default(),
             rows_by_input: Family::default(),
@@ -129,7 +135,8 @@ impl Metrics {
     }
 
     fn register_the_rest(&mut self) {
-        let Metrics { registry, syncs, traffic, .. } = self;
+        let Metrics { registry, syncs, traffic, holds, .. } = self;
+        holds.register(registry);
         registry.register("acknowledged_rows", "Rows acknowledged here", self.rows.clone());
         registry.register(
             "input_rows",

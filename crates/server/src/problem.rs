@@ -227,6 +227,7 @@ impl From<Failure> for Problem {
         let code = match &failure {
             Failure::Ledger(Ledger::Overloaded) | Failure::Backpressure(_) => Code::Overloaded,
             Failure::Ledger(Ledger::NoRoom | Ledger::NoRoomAhead { .. }) => Code::Overloaded,
+            Failure::Ledger(Ledger::NoRoomInDoubt { .. }) => Code::Overloaded,
             Failure::TooManyLookUps(_) | Failure::NoRoomToRework(_) => Code::Overloaded,
             Failure::Unpriced(_) => Code::Overloaded,
             Failure::TooLarge { .. } | Failure::EpochFull(_) => Code::TooLarge,
@@ -263,7 +264,12 @@ impl From<Failure> for Problem {
             | Failure::OtherBuild
             | Failure::WrongBuild(_) => Code::Unavailable,
         };
-        let is_early = matches!(failure, Failure::Ledger(Ledger::NoRoomAhead { .. }));
+        let is_early = matches!(
+            failure,
+            Failure::Ledger(
+                Ledger::NoRoomAhead { .. } | Ledger::NoRoomInDoubt { ahead_of: Some(_) }
+            )
+        );
         let is_misdirected = matches!(failure, Failure::OtherBuild | Failure::WrongBuild(_));
         Problem { is_early, is_misdirected, ..Problem::new(code, failure.to_string()) }
     }

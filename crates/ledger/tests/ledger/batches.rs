@@ -407,3 +407,21 @@ fn a_batch_that_is_alone_uses_up_the_rooms_that_were_seen_before_it_once_the_for
         assert_eq!(world.submit(0, with(room(&world), 1)), acknowledged(0));
     }
 }
+
+#[test]
+fn a_small_batch_that_finds_no_room_is_told_so_though_others_are_forwarded() {
+    let mut world = World::with(3, 0, |config| config.forward_from = 0);
+    let follower = world.leader_first()[1];
+    let state = world.ledger(follower).state();
+    let (in_turn, full) = (state.room(u64::MAX).in_turn(state.turns_taken()), state.room(0));
+    let mut send = |room, sequence, epoch| {
+        world.submit(follower, NewBatch { room: Some(room), ..batch(sequence, epoch) })
+    };
+    assert_eq!(send(in_turn, 0, None), acknowledged(0));
+    assert_eq!(send(in_turn, 1, None), Err(Failure::NoRoom));
+    // The copy that went to the leader might yet arrive again, when there is room.
+    for (sequence, epoch, ahead_of) in [(2, None, None), (3, Some(1), Some(Epoch(0)))] {
+        let failure = send(full, sequence, epoch).unwrap_err();
+        assert!(failure == Failure::NoRoomInDoubt { ahead_of } && !failure.is_refusal());
+    }
+}

@@ -7,6 +7,7 @@ mod forming;
 mod fraud;
 mod full_disk;
 mod growing;
+mod holding;
 mod hostile;
 mod idle_connections;
 mod memory;

@@ -12,9 +12,11 @@ use tokio::time::timeout;
 
 use super::api::Api;
 use super::connections::Connection;
-use crate::capacity::{Holder, Lease};
-use crate::gateway::{MAX_BODY_BYTES, overloaded};
+use super::holding::as_slow_upload;
+use crate::capacity::Lease;
+use crate::gateway::overloaded;
 use crate::job::{HIGHEST_RANK, compute_in_turn};
+use crate::metrics::Until;
 use crate::problem::Problem;
 use crate::timings::{LONGEST_HOLD, QUEUE_TIMEOUT};
 
@@ -80,18 +82,14 @@ pub(super) async fn hold(
     bytes: usize,
     epoch: Epoch,
 ) -> Result<Lease, Problem> {
-    let sender = Holder::at(connection.holder.address);
-    let room = api.gateway.limits.upload(&sender);
-    if !room.grow(bytes.min(MAX_BODY_BYTES)) {
-        return Err(overloaded("uploads"));
-    }
     let closed = timeout(QUEUE_TIMEOUT, see_closed(api, epoch));
-    sender.unless_evicted(closed).await.ok_or_else(|| overloaded("uploads"))?.unwrap_or_else(|_| {
+    let held = as_slow_upload(api, connection, (Until::Close, bytes), closed).await;
+    let (closed, room) = held.ok_or_else(|| overloaded("uploads"))?;
+    closed.unwrap_or_else(|_| {
         Err(Problem::unavailable(format!(
             "this batch must follow the rows of epoch {epoch}, which has not closed; `status` says why"
         )))
     })?;
-    room.set_waiting(false);
     Ok(room)
 }
 

@@ -82,6 +82,8 @@ pub(super) struct Status {
     unreadable_blobs: u64,
     /// Why input is being refused, if it is.
     refusing_input: Option<String>,
+    /// What batches wait for on this node, if any do.
+    holding_input: Option<String>,
     /// The resources that are nearly always busy on some node, and so limit the cluster.
     bottlenecks: Vec<Bottleneck>,
     /// Whatever needs an operator, though the cluster carries on for now.
@@ -382,6 +384,7 @@ fn describe(api: &Api, status: cluster::Status, next_node_id: u32, producer_name
         not_ready: status.unready.map(|why| why.to_string()),
         unreadable_blobs: status.unreadable_blobs,
         refusing_input,
+        holding_input: api.metrics.holds.describe(),
         bottlenecks: status.bottlenecks.into_iter().map(bottleneck).collect(),
         warning,
         checkpoint: status.checkpoint.map(|it| Checkpoint { epoch: it.epoch.0, bytes: it.bytes }),

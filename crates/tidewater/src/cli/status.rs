@@ -47,6 +47,7 @@ struct Summary {
     node: u32,
     not_ready: Option<String>,
     refusing_input: Option<String>,
+    holding_input: Option<String>,
     bottlenecks: Vec<Bottleneck>,
     warning: Option<String>,
     resizing: Option<String>,
@@ -178,6 +179,9 @@ impl Summary {
         self.print_build(out)?;
         if let Some(why) = &self.refusing_input {
             writeln!(out, "Input is being refused: {why}")?;
+        }
+        if let Some(what) = &self.holding_input {
+            writeln!(out, "On node {}, {what}.", self.node)?;
         }
         for Bottleneck { description } in &self.bottlenecks {
             writeln!(out, "At present {description}.")?;
