@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 use crate::blobs::{self, FragmentMessage};
 use crate::format::OLDEST_FORMAT;
 use crate::membership::Applied;
-use crate::message::{Body, Envelope};
+use crate::message::{Body, Envelope, RaftMessage};
 use crate::node_set::NodeSet;
 use crate::relay::Relays;
 use crate::state::Storing;
@@ -60,10 +60,19 @@ impl Outbox {
         if to == self.node {
             self.loopback.push_back(body);
         } else {
-            let message =
-                Message { cluster: self.cluster, applied: self.applied, stamp: None, body };
-            self.effects.push(Effect::Send { to, message, urgency });
+            self.effects.push(Effect::Send { to, message: self.wrap(body), urgency });
         }
+    }
+
+    /// Sends a follower a question about entries or a snapshot of that `urgency`, which it must not overtake.
+    pub fn ask_after(&mut self, urgency: Urgency, to: NodeId, question: RaftMessage) {
+        let message = Message { is_question: true, ..self.wrap(question.into()) };
+        self.effects.push(Effect::Send { to, message, urgency });
+    }
+
+    fn wrap(&self, body: Body) -> Message {
+        let Self { cluster, applied, .. } = *self;
+        Message { cluster, applied, stamp: None, body, is_question: false }
     }
 
     /// Sends many envelopes at once. Those for `responsive` nodes may go through relays.

@@ -113,7 +113,7 @@ impl PeerGate {
         rejoin: &mut Rejoin,
         context: &mut Context,
     ) -> Option<(Applied, Body)> {
-        let Message { cluster, applied, stamp, body } = message;
+        let Message { cluster, applied, stamp, body, .. } = message;
         if !self.is_peer(from) {
             return None;
         }

@@ -112,11 +112,11 @@ pub const GAP_MEMORY_HEARTBEATS: u32 = 64;
 /// leaves most of the 30 s for a recovery.
 pub const MOST_SLACK_TIMEOUTS: u32 = 4;
 
-/// The longest pause before entries are sent again to a follower that has yet to confirm them.
+/// The longest pause before entries that a follower has yet to confirm are sent again, or asked after.
 pub const RESEND_ENTRIES_TIMEOUTS: u32 = 2;
 
-/// The first and the longest pause before a snapshot, or a whole log, is sent again.
-pub const RESEND_LOG_TIMEOUTS: (u32, u32) = (2, 8);
+/// The longest pause before a log that a peer is fetching is sent again.
+pub const RESEND_LOG_TIMEOUTS: u32 = 8;
 
 // The disk.
 

@@ -309,9 +309,10 @@ impl Control {
     fn queue(&self, to: NodeId, message: Message, urgency: Urgency) -> Option<NodeId> {
         let (lane, transport) = (message.lane(urgency), self.transport.clone());
         let bytes = message.size();
-        if bytes - message.tail().map_or(0, Bytes::len) > SMALL_MESSAGE_BYTES {
+        let is_large = bytes - message.tail().map_or(0, Bytes::len) > SMALL_MESSAGE_BYTES;
+        if is_large || transport.encoder.is_busy(to, lane) {
             let times_deposed = transport.times_deposed();
-            self.pool(urgency).add(move || {
+            let task = self.transport.encoder.add((to, lane), move || {
                 let parts = message.encode();
                 // A leader's entries are urgent, and must not outlast its time in office.
                 if lane == Lane::Bulk || transport.times_deposed() == times_deposed {
@@ -319,9 +320,9 @@ impl Control {
                     transport.flush(to);
                 }
             });
+            task.into_iter().for_each(|task| self.pool(urgency).add(task));
             return None;
         }
-        // Fragments are queued from this thread, so that the probes behind them stay behind them.
         transport.queue_parts(to, lane, message.encode(), message.label());
         if lane != Lane::Bulk && bytes <= SMALL_MESSAGE_BYTES {
             return Some(to);

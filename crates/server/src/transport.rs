@@ -10,6 +10,7 @@
 mod accept;
 mod connect;
 mod connector;
+mod encoder;
 mod frame;
 #[cfg(test)]
 mod fuzz;

@@ -113,6 +113,10 @@ impl FailureDetector {
             return;
         }
         let is_back = entry.heartbeat.as_ref().is_none_or(|last| last.incarnation != run);
+        // It may still be far behind in the log.
+        if is_back && !cx.ledger.reaches(node) {
+            return;
+        }
         if is_back {
             entry.present_since = cx.now;
             // It must know of the holds before it is given workers, which would forget those epochs.

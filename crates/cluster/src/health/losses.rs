@@ -173,7 +173,9 @@ impl Losses {
         let poor = self.links.iter().filter(|(_, link)| has_stalled && is_poor(link));
         self.poor = poor.map(|(&peer, _)| peer).collect();
         cx.ledger.set_poorly_linked(&self.poor);
-        cx.ledger.set_stands_last(sound < cx.majority());
+        // A node that is rebuilding its fragments has little time to lead.
+        let is_rebuilding = cx.ledger.incarnation().is_some() && !cx.ledger.is_whole();
+        cx.ledger.set_stands_last(sound < cx.majority() || is_rebuilding);
         for link in self.links.values_mut() {
             let is_lossy = self.usual.is_some_and(|usual| link.steady_loss().dwarfs(usual));
             link.lossy_rounds = if is_lossy { link.lossy_rounds.saturating_add(1) } else { 0 };

@@ -32,8 +32,9 @@ pub(super) fn quicker_successor(situation: Situation) -> Option<NodeId> {
     let members =
         BTreeSet::from_iter(cx.generations().flat_map(|it| &it.members).map(|it| it.node));
     let takers = recent_takers(state);
-    let able =
-        speeds().filter(|&(node, speed)| speed >= SLOWEST_SUCCESSOR && cx.ledger.reaches(node));
+    let is_sound =
+        |node| cx.ledger.reaches(node) && detector.heartbeat(node).is_some_and(|it| it.is_whole);
+    let able = speeds().filter(|&(node, speed)| speed >= SLOWEST_SUCCESSOR && is_sound(node));
     let handicap = |&(node, speed): &(NodeId, f64)| {
         (takers.contains(&node), members.contains(&node), Reverse((100.0 * speed) as u32))
     };

@@ -176,12 +176,13 @@ impl Router {
         let is_ledgers = matches!(message.0, Wire::Direct(Content::Ledger(_)));
         let way = self.detours.get(&to).filter(|it| it.carries_ledger || !is_ledgers);
         let detour = way.map(|way| way.relay);
-        let may_relay = |content: &Content| {
+        let may_relay = |content: &Content, lane| {
             !content.tests_a_link()
-                && (detour.is_some() || (map.grid().is_sparse() && !content.is_best_sent_direct()))
+                && (detour.is_some()
+                    || (map.grid().is_sparse() && !content.is_best_sent_direct(lane)))
         };
         let (lane, content) = match (message.lane(urgency), message.0) {
-            (lane, Wire::Direct(content)) if may_relay(&content) => (lane, content),
+            (lane, Wire::Direct(content)) if may_relay(&content, lane) => (lane, content),
             (_, wire) => {
                 return self.effects.push(Effect::Send { to, message: Message(wire), urgency });
             }

@@ -12,7 +12,7 @@ use super::{
     ReplySections,
 };
 
-/// A longer message is a payload, however urgent it is.
+/// A longer message is a payload, however urgent it is. Whatever must not overtake one has to be a payload too.
 const CONTROL_BYTES: usize = 64 << 10;
 /// An answer of this size or more yields to the dataflow.
 const BULK_BYTES: usize = 256 << 10;
@@ -309,9 +309,11 @@ impl Content {
         self.comes_from_a_holder() || matches!(self, Content::Ledger(it) if it.pings_a_holder())
     }
 
-    /// Whether it takes a relay only if its link is broken. A snapshot is copied into each bundle.
-    pub(crate) fn is_best_sent_direct(&self) -> bool {
+    /// Whether it takes a relay only if its link is broken. A snapshot is copied into each bundle, and the
+    /// question about one must keep behind it.
+    pub(crate) fn is_best_sent_direct(&self, lane: Lane) -> bool {
         match self {
+            Content::Ledger(it) if it.asks_after_the_log() => lane == Lane::Bulk,
             Content::Ledger(it) => it.snapshot().is_some() || it.links_relay_and_origin(),
             Content::Node(_, body) => match &**body {
                 Body::Answer(answer) => answer.size() >= DIRECT_BYTES,

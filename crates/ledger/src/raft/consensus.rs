@@ -266,7 +266,7 @@ impl Consensus {
         self.following.leader(self.term(), now)
     }
 
-    /// The nodes that the latest leader could reach.
+    /// The nodes that the latest leader could reach, less its [returners](super::returners).
     pub fn reachable(&self) -> &NodeSet {
         self.leading.as_ref().map_or(&self.following.reachable, |leader| &leader.reachable)
     }
@@ -355,7 +355,7 @@ impl Consensus {
         } else if self.handle((from, applied), &message, participation, now, out)
             && participation.follows
         {
-            self.driver.step(from, message);
+            self.driver.receive(from, message, out);
             self.notice_role(now, out);
         }
     }
@@ -579,7 +579,7 @@ impl Consensus {
         let is_ours =
             |leader: &&mut Leader| leader.term == message.term && self.membership.contains(from);
         let Some(leader) = self.leading.as_mut().filter(is_ours) else { return true };
-        leader.hear(from, &self.config, now);
+        leader.hear(from, &self.driver, &self.config, now);
         let report = match message.kind {
             Kind::HeartbeatReply(time) => time.map(Into::into),
             Kind::HeartbeatReport(report) => Some(report),
@@ -613,7 +613,7 @@ impl Consensus {
     /// too. That excuses a silence, up to the most slack, though it ends none.
     pub fn note_queue(&mut self, peer: NodeId, now: Duration) {
         if let Some(leader) = &mut self.leading {
-            if leader.reachable.contains(peer) {
+            if leader.heard.contains(peer) {
                 leader.congestion.note_queue(peer, now);
             }
         } else if self.leader(now) == Some(peer)

@@ -18,6 +18,7 @@ use super::forecaster::Forecaster;
 use super::group_commit::{GroupCommit, NextEntry, blob_of_batches, entry_gap};
 use super::reads::Prober;
 use super::resends::Resends;
+use super::returners::Returners;
 use crate::disk::encode;
 use crate::message::{Envelope, Kind, RaftMessage};
 use crate::node_set::NodeSet;
@@ -25,8 +26,7 @@ use crate::outbox::Outbox;
 use crate::position::{HashedPosition, Position};
 use crate::state::{Action, Changes, Command};
 use crate::timing::{
-    HEARTBEATS_AMONG_ENTRIES, HEARTBEATS_TO_THE_GONE, RESEND_ENTRIES_TIMEOUTS, RESEND_LOG_TIMEOUTS,
-    TICK,
+    HEARTBEATS_AMONG_ENTRIES, HEARTBEATS_TO_THE_GONE, RESEND_ENTRIES_TIMEOUTS, TICK,
 };
 use crate::{ClockDoubt, Config, Membership, NodeId, State, StateEvent};
 
@@ -43,8 +43,11 @@ pub(super) struct Leader {
     pub term: u64,
     since: Duration,
     heartbeats_sent: u64,
-    /// Until when each node counts as reachable, apart from the slack.
+    /// Until when each node counts as heard, apart from the slack.
     leases: BTreeMap<NodeId, Duration>,
+    pub heard: NodeSet,
+    returners: Returners,
+    /// Those that are heard, less the returners.
     pub reachable: NodeSet,
     waiting: GroupCommit,
     pub forecaster: Forecaster,
@@ -71,8 +74,6 @@ pub(super) struct Leader {
     recent_ends: [u64; 2],
     commit_at_tick: Position,
     epoch_timer: Option<EpochTimer>,
-    awaited_snapshots: NodeSet,
-    snapshots_resent: Resends<u64>,
     entries_resent: Resends<u64>,
     pub congestion: Congestion,
     pub prober: Prober,
@@ -103,6 +104,8 @@ impl Leader {
             since: now,
             heartbeats_sent: 0,
             leases: presumed.iter().map(|node| (node, grace)).collect(),
+            heard: NodeSet::default(),
+            returners: Returners::default(),
             reachable: NodeSet::default(),
             waiting: GroupCommit::default(),
             forecaster: Forecaster::default(),
@@ -120,8 +123,6 @@ impl Leader {
             recent_ends: [u64::MAX; 2],
             commit_at_tick: Position::default(),
             epoch_timer: EpochTimer::new(config, now),
-            awaited_snapshots: NodeSet::default(),
-            snapshots_resent: Resends::default(),
             entries_resent: Resends::default(),
             congestion: Congestion::new(slack),
             prober: Prober::default(),
@@ -158,14 +159,18 @@ impl Leader {
         }
     }
 
-    pub fn hear(&mut self, follower: NodeId, config: &Config, now: Duration) {
-        self.congestion.hear(follower, self.reachable.contains(follower), now);
+    pub fn hear(&mut self, follower: NodeId, driver: &RaftDriver, config: &Config, now: Duration) {
+        let was_heard = self.heard.contains(follower);
+        self.congestion.hear(follower, was_heard, now);
         self.leases.insert(follower, now + config.election_timeout);
-        self.reachable.insert(follower);
+        self.heard.insert(follower);
+        if !was_heard && !self.returners.welcome(follower, driver) {
+            self.reachable.insert(follower);
+        }
     }
 
     /// Whether to let Raft hear a follower answer a heartbeat. It may then send again all that the
-    /// follower has not confirmed, so the last copy must have had time to arrive.
+    /// follower has not confirmed, or ask after a [transfer](super::transfers), so the last must have had time to arrive.
     pub fn may_chase(
         &mut self,
         follower: NodeId,
@@ -177,7 +182,8 @@ impl Leader {
             return false;
         }
         let pauses = (2 * config.heartbeat, RESEND_ENTRIES_TIMEOUTS * config.election_timeout);
-        driver.bytes_to_resend(follower) * config.nodes as usize <= CHEAP_RESEND_BYTES
+        !driver.is_transferring_to(follower)
+            && driver.bytes_to_resend(follower) * config.nodes as usize <= CHEAP_RESEND_BYTES
             || self.entries_resent.take_turn(follower, driver.matched(follower), pauses, now)
     }
 
@@ -202,7 +208,7 @@ impl Leader {
         grace: Duration,
         now: Duration,
     ) -> bool {
-        !membership.is_quorum(&self.reachable) && now > self.since + grace
+        !membership.is_quorum(&self.heard) && now > self.since + grace
     }
 
     pub fn heartbeat(
@@ -214,13 +220,14 @@ impl Leader {
         out: &mut Outbox,
     ) {
         let peers = || membership.nodes().filter(|&node| node != config.node);
-        self.congestion.on_heartbeat(&self.reachable, config);
+        self.congestion.on_heartbeat(&self.heard, config);
         let slack = self.congestion.slack();
         // More slack does not revive a lease that has run out.
         self.leases.retain(|_, until| now < *until + slack);
         let lease = |node| self.leases.get(&node).copied().unwrap_or_default();
         let is_there = |node: &NodeId| *node == config.node || self.leases.contains_key(node);
-        self.reachable = membership.nodes().filter(is_there).collect();
+        self.heard = membership.nodes().filter(is_there).collect();
+        self.reachable = self.returners.without(&self.heard, driver, membership);
         let recent = now + config.election_timeout.saturating_sub(5 * config.heartbeat / 2);
         // Missed entries are resent directly. One that stays behind must show that it can be reached
         // that way, or relayed heartbeats would keep in office a leader that can commit nothing.
@@ -250,12 +257,12 @@ impl Leader {
         let has_turn = |node: NodeId| {
             (self.heartbeats_sent + u64::from(node.0)).is_multiple_of(HEARTBEATS_TO_THE_GONE)
         };
-        let is_spared = |node| match self.reachable.contains(node) {
+        let is_spared = |node| match self.heard.contains(node) {
             true => is_needless && self.responsive.contains(node),
             false => is_rationed && !has_turn(node),
         };
         self.tell(peers().filter(|&node| !is_spared(node)), kind, out);
-        for peer in peers().filter(|&peer| !self.reachable.contains(peer)) {
+        for peer in peers().filter(|&peer| !self.heard.contains(peer)) {
             driver.report_unreachable(peer);
         }
         if now >= self.next_tick {
@@ -266,22 +273,6 @@ impl Leader {
             let earlier = mem::replace(&mut self.commit_at_tick, driver.commit());
             self.waiting.add(synced_record(earlier, driver), config, now);
         }
-        self.resend_lost_snapshots(driver, config, now);
-    }
-
-    fn resend_lost_snapshots(&mut self, driver: &mut RaftDriver, config: &Config, now: Duration) {
-        let (first, longest) = RESEND_LOG_TIMEOUTS;
-        let pauses = (first * config.election_timeout, longest * config.election_timeout);
-        let awaiting: NodeSet = driver.awaiting_snapshot().collect();
-        for follower in awaiting.iter() {
-            // Its first turn is taken by the snapshot that Raft has just sent.
-            if self.snapshots_resent.take_turn(follower, driver.matched(follower), pauses, now)
-                && self.awaited_snapshots.contains(follower)
-            {
-                driver.give_up_on_snapshot(follower);
-            }
-        }
-        self.awaited_snapshots = awaiting;
     }
 
     /// Closes the open epoch if the timer is due, unless that `is_held`. The epoch's `age` may be known.

@@ -353,9 +353,16 @@ impl Storage for Log {
         if low <= self.base.index {
             return Err(StorageError::Compacted.into());
         }
-        let mut entries =
-            self.entries.range(self.offset(low)..self.offset(high)).cloned().collect();
-        raft::util::limit_size(&mut entries, max_size.into());
+        // A follower may lack far more than one message holds.
+        let (max_size, mut size) = (max_size.into(), 0);
+        let has_room = |entry: &&Entry| {
+            let before = size;
+            size += entry.data.len() as u64;
+            max_size.is_none_or(|most| before <= most)
+        };
+        let wanted = self.entries.range(self.offset(low)..self.offset(high));
+        let mut entries = wanted.take_while(has_room).cloned().collect();
+        raft::util::limit_size(&mut entries, max_size);
         Ok(entries)
     }
 

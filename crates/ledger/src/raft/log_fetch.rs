@@ -33,7 +33,7 @@ impl LogFetches {
         now: Duration,
         out: &mut Outbox,
     ) {
-        let pauses = (config.heartbeat, RESEND_LOG_TIMEOUTS.1 * config.election_timeout);
+        let pauses = (config.heartbeat, RESEND_LOG_TIMEOUTS * config.election_timeout);
         if self.0.take_turn(to, after, pauses, now)
             && let Some(tail) = driver.log_after(after)
         {

@@ -11,6 +11,7 @@ use tidewater_trace::{Event, Kind, Recorder};
 use tokio::sync::{Notify, oneshot};
 
 use super::connect::Identity;
+use super::encoder::Encoder;
 use super::peer::Peer;
 use super::silence::Silence;
 use super::window::Senders;
@@ -59,6 +60,7 @@ pub(crate) struct Transport {
     pub(super) peers: Vec<Peer>,
     pub(super) senders: [Senders; Lane::ALL.len()],
     pub(super) silence: Silence,
+    pub(crate) encoder: Encoder,
     pub(crate) traffic: Traffic,
     pub(crate) recorder: Recorder,
     pub(super) upkeep: Upkeep,
@@ -83,6 +85,7 @@ impl Transport {
             peers,
             senders,
             silence: Silence::new(upkeep.ping_every),
+            encoder: Encoder::default(),
             traffic,
             recorder: Recorder::default(),
             upkeep,
