@@ -1,16 +1,20 @@
 //! The guard on latency at size. `cargo xtask sim latency --machines N` prints the figures of each run.
 //!
-//! The bounds are a little above what several seeds give. Lower them with each gain. A change that
-//! needs them raised is a slowdown, and the journal must say what it buys.
+//! Seeds differ by about a twentieth, and any change of timing acts as a new seed. So each bound holds the median of
+//! several, and is a little above what that gives. Lower the bounds with each gain. A change that needs them raised
+//! is a slowdown, and the journal must say what it buys.
 
+use std::thread;
 use std::time::Duration;
 
 use clap::Parser;
 use tidewater_sim::cluster::{Figures, Step, Trial};
 
-/// The most that a run may take. Times are in milliseconds, and all but the worst are medians.
+/// The most that the median run may take. Times are in milliseconds, and all but the worst are medians of epochs.
 struct Bounds {
-    machines: u32,
+    /// They give the replicas and workers that `init` would.
+    flags: &'static str,
+    seeds: u64,
     in_all: u64,
     worst: u64,
     to_close: u64,
@@ -21,7 +25,8 @@ struct Bounds {
 }
 
 const ON_16: Bounds = Bounds {
-    machines: 16,
+    flags: "--machines 16",
+    seeds: 5,
     in_all: 77,
     worst: 121,
     to_close: 34,
@@ -32,18 +37,20 @@ const ON_16: Bounds = Bounds {
 };
 
 const ON_128: Bounds = Bounds {
-    machines: 128,
-    in_all: 116,
+    flags: "--machines 128 --replicas 4",
+    seeds: 3,
+    in_all: 95,
     worst: 150,
     to_close: 29,
-    to_compute: 58,
-    to_announce: 34,
+    to_compute: 48,
+    to_announce: 21,
     checkpoint_age: 10,
-    busiest_packets: 4200,
+    busiest_packets: 3200,
 };
 
 const ON_250_SMALL: Bounds = Bounds {
-    machines: 250,
+    flags: "--machines 250 --cores 1 --epochs 8 --weight 96 --shape identity-skewed",
+    seeds: 3,
     in_all: 315,
     worst: 420,
     to_close: 82,
@@ -53,8 +60,10 @@ const ON_250_SMALL: Bounds = Bounds {
     busiest_packets: 1550,
 };
 
+/// A checkpoint of this size takes minutes to simulate for each epoch, so none is taken.
 const ON_1000: Bounds = Bounds {
-    machines: 1000,
+    flags: "--machines 1000 --epochs 5 --checkpoint-every 120",
+    seeds: 1,
     in_all: 215,
     worst: 270,
     to_close: 74,
@@ -65,28 +74,39 @@ const ON_1000: Bounds = Bounds {
 };
 
 impl Bounds {
-    /// The names of the bounds that a run has exceeded.
-    fn exceeded_by(&self, figures: &Figures) -> Vec<&'static str> {
+    /// The names of the bounds that these runs have exceeded. None may have an election or a new generation.
+    fn exceeded_by(&self, runs: &[Figures]) -> Vec<&'static str> {
+        let of_median_run = |figure: &dyn Fn(&Figures) -> u64| {
+            let mut figures = Vec::from_iter(runs.iter().map(figure));
+            figures.sort_unstable();
+            figures[runs.len() / 2]
+        };
         let millis = |time: Duration| time.as_millis() as u64;
-        let median = |steps: &[Step]| millis(figures.median(steps));
+        let median = |steps: &[Step]| of_median_run(&|it| millis(it.median(steps)));
         let checks = [
             ("in_all", median(&Step::ALL), self.in_all),
-            ("worst", millis(figures.worst(&Step::ALL)), self.worst),
+            ("worst", of_median_run(&|it| millis(it.worst(&Step::ALL))), self.worst),
             ("to_close", median(&[Step::Store, Step::Close, Step::Read]), self.to_close),
             ("to_compute", median(&[Step::Apply, Step::Solve]), self.to_compute),
             ("to_announce", median(&[Step::Announce]), self.to_announce),
-            ("checkpoint_age", figures.checkpoint_age(), self.checkpoint_age),
-            ("busiest_packets", figures.busiest_packets(), self.busiest_packets),
-            ("elections", figures.elections, 0),
-            ("generations", figures.generations, 0),
+            ("checkpoint_age", of_median_run(&Figures::checkpoint_age), self.checkpoint_age),
+            ("busiest_packets", of_median_run(&Figures::busiest_packets), self.busiest_packets),
+            ("elections", runs.iter().map(|it| it.elections).sum(), 0),
+            ("generations", runs.iter().map(|it| it.generations).sum(), 0),
         ];
-        println!("{figures:#}{checks:?}");
+        runs.iter().for_each(|figures| println!("{figures:#}"));
+        println!("{checks:?}");
         checks.into_iter().filter(|(_, found, bound)| found > bound).map(|it| it.0).collect()
     }
 
     fn check(&self) {
-        let figures = Trial::on(self.machines).run().unwrap();
-        assert_eq!(self.exceeded_by(&figures), [""; 0]);
+        let trial = &Trial::parse_from(format!("latency {}", self.flags).split(' '));
+        let runs = thread::scope(|scope| {
+            let start = |seed| scope.spawn(move || Trial { seed, ..trial.clone() }.run().unwrap());
+            let threads = Vec::from_iter((0..self.seeds).map(start));
+            Vec::from_iter(threads.into_iter().map(|it| it.join().unwrap()))
+        });
+        assert_eq!(self.exceeded_by(&runs), [""; 0]);
     }
 }
 
@@ -102,9 +122,7 @@ fn announcements_are_as_quick_as_they_were_on_128_machines() {
 
 #[test]
 fn announcements_are_as_quick_as_they_were_on_250_machines_of_one_core() {
-    let flags = "latency --machines 250 --cores 1 --epochs 8 --weight 96 --shape identity-skewed";
-    let figures = Trial::parse_from(flags.split(' ')).run().unwrap();
-    assert_eq!(ON_250_SMALL.exceeded_by(&figures), [""; 0]);
+    ON_250_SMALL.check();
 }
 
 /// A long run, in which any refusal, election or new generation before a fault is a failure.
@@ -154,6 +172,16 @@ fn slower_machines_recover_in_time_with_a_minute_of_epochs_unsaved() {
     recover_with_unsaved(60, 6);
 }
 
+#[test]
+fn a_minority_that_returns_under_load_holds_up_no_epoch() {
+    let flags = "latency --machines 16 --epochs 4 --weight 512 --freeze --thaw 20";
+    let figures = Trial::parse_from(flags.split(' ')).run().unwrap();
+    let thaw = figures.thaw.unwrap();
+    assert!(thaw.longest_wait < Duration::from_secs(5), "{figures:#}");
+    assert!(thaw.serving < Duration::from_secs(5), "{figures:#}");
+    assert!(thaw.on_time <= Duration::from_secs(20), "{figures:#}");
+}
+
 /// These machines spend most of their time on packets, which the estimate of a replay leaves out.
 #[test]
 #[should_panic(expected = "the recovery is late")]
@@ -161,12 +189,10 @@ fn known_bug_machines_that_are_busy_with_packets_replay_for_longer_than_is_estim
     recover_with_unsaved(80, 6);
 }
 
-/// A checkpoint of this size takes minutes to simulate for each epoch, so none is taken.
 #[test]
 #[ignore = "it takes five minutes and 7 GB"]
 fn announcements_are_as_quick_as_they_were_on_1000_machines() {
-    let trial = Trial { epochs: 5, checkpoint_every: 120, ..Trial::on(ON_1000.machines) };
-    assert_eq!(ON_1000.exceeded_by(&trial.run().unwrap()), [""; 0]);
+    ON_1000.check();
 }
 
 /// One of 32 machines is starved for 24 epochs, and eight more follow.
@@ -213,7 +239,7 @@ mod planted {
     use super::*;
 
     fn exceeded_with(bug: Bug) -> Vec<&'static str> {
-        ON_16.exceeded_by(&Trial { plant: Some(bug), ..Trial::on(16) }.run().unwrap())
+        ON_16.exceeded_by(&[Trial { plant: Some(bug), ..Trial::on(16) }.run().unwrap()])
     }
 
     #[test]
@@ -233,7 +259,7 @@ mod planted {
     fn a_pause_that_holds_each_epoch_until_its_close_is_caught() {
         let is_slow = |plant| {
             let trial = Trial { plant, full_saves: true, ..Trial::on(16) };
-            ON_16.exceeded_by(&trial.run().unwrap()).contains(&"to_compute")
+            ON_16.exceeded_by(&[trial.run().unwrap()]).contains(&"to_compute")
         };
         assert!(is_slow(Some(Bug::PauseUntilClose)));
         assert!(!is_slow(None));

@@ -35,6 +35,19 @@ pub fn time_catching_up(
     first: u64,
     origin: Duration,
 ) -> Result<Duration, Violation> {
+    let began = sim.now();
+    catch_up_until(sim, producers, (first, origin), |_, is_on_time| is_on_time)?;
+    Ok(sim.now() - began)
+}
+
+/// The same until it `is_over`, which is asked after each epoch, and told whether the cluster has caught up.
+/// Returns the first epoch that is not announced.
+pub fn catch_up_until(
+    sim: &mut Simulation,
+    producers: &mut Producers,
+    (first, origin): (u64, Duration),
+    mut is_over: impl FnMut(&Simulation, bool) -> bool,
+) -> Result<u64, Violation> {
     (producers.await_saves, producers.awaits_all, producers.may_wait) = (true, true, true);
     let (began, mut epoch) = (sim.now(), first);
     loop {
@@ -47,9 +60,9 @@ pub fn time_catching_up(
             producers.nodes[0],
             format_args!("epoch {epoch} is sent, {behind} behind"),
         );
-        if behind <= 1 {
+        if is_over(sim, behind <= 1) {
             check_digests(sim, producers, first..announced)?;
-            return Ok(sim.now() - began);
+            return Ok(announced);
         }
         let is_in_time = sim.now() < began + GIVEN_UP_AFTER;
         Promise::Overload.require(is_in_time, || format!("it stays {behind} epochs behind"))?;

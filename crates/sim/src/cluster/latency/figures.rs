@@ -169,6 +169,19 @@ pub struct LossFigures {
     pub epochs_away: u64,
 }
 
+/// How long things took after the return of frozen machines.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReturnFigures {
+    /// The longest time with no announcement.
+    pub longest_wait: Duration,
+    /// Until epochs were on time, and stayed so.
+    pub on_time: Duration,
+    /// Until all those machines served.
+    pub serving: Duration,
+    /// Until all were ready.
+    pub ready: Duration,
+}
+
 /// What a timed run found. Its alternate form, `{:#}`, shows every epoch.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Figures {
@@ -191,6 +204,8 @@ pub struct Figures {
     pub catching_up: Option<Duration>,
     /// From the freezing of a minority to the next announcement, if the run had one.
     pub stall: Option<Duration>,
+    /// What followed their return, if they had one.
+    pub thaw: Option<ReturnFigures>,
 }
 
 impl Figures {
@@ -288,6 +303,13 @@ impl fmt::Display for Figures {
                 f,
                 "Losing a member began {generations} generations. Its replica was away for {epochs_away} \
                  epochs, and the worst epoch took {worst:.0?}."
+            )?;
+        }
+        if let Some(ReturnFigures { longest_wait, on_time, serving, ready }) = self.thaw {
+            writeln!(
+                f,
+                "The machines that returned served after {serving:.1?}, and were ready after {ready:.1?}. Epochs \
+                 were at most {longest_wait:.1?} apart, and on time after {on_time:.1?}."
             )?;
         }
         self.catching_up

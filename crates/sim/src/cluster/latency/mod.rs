@@ -12,6 +12,7 @@ mod producers;
 mod progress;
 mod starvation;
 mod tenants;
+mod thaw;
 mod trial;
 
 pub use self::figures::{Figures, Step};

@@ -17,6 +17,7 @@ use super::producers::{PERIOD, Producers};
 use super::progress::log_progress;
 use super::starvation::{Role, Spell};
 use super::tenants::Tenants;
+use super::thaw::time_a_return;
 use crate::cluster::bugs::Bug;
 use crate::cluster::phases::form;
 use crate::cluster::promise::{Promise, Verdict, Violation};
@@ -67,6 +68,9 @@ pub struct Trial {
     /// After the freeze, have the producers send all that they owe, and time how long it takes to catch up
     #[arg(long, requires = "freeze")]
     pub catch_up: bool,
+    /// Resume the frozen machines after so many seconds of load, and time how long all takes to be as usual
+    #[arg(long, value_name = "SECONDS", requires = "freeze", conflicts_with = "catch_up", value_parser = value_parser!(u64).range(1..=70))]
+    pub thaw: Option<u64>,
     /// Afterwards freeze one member of the first replica, and time so many more epochs
     #[arg(long, value_name = "EPOCHS", conflicts_with = "freeze", value_parser = value_parser!(u64).range(1..=500))]
     pub lose_member: Option<u64>,
@@ -199,6 +203,8 @@ impl Trial {
         let frozen = self.frozen.unwrap_or(minority).min(minority);
         let freeze = || time_a_recovery(sim, &mut producers, Epoch(last + 1), frozen);
         let stall = self.freeze.then(freeze).transpose()?;
+        let thaw = |away| time_a_return(sim, &mut producers, (last + 2, origin), seconds(away));
+        let thaw = self.thaw.map(thaw).transpose()?;
         let catching_up = match self.backlog {
             Some(late) => Some(time_a_backlog(sim, &mut producers, last + 1, late)?),
             None if self.catch_up => Some(time_catching_up(sim, &mut producers, last + 2, origin)?),
@@ -216,6 +222,7 @@ impl Trial {
             loss,
             catching_up,
             stall,
+            thaw,
         })
     }
 
