@@ -13,6 +13,9 @@ Gather those in one folder on any machine, and give it to `where-the-time-goes.p
 large, so they cover few epochs. With `--explain-at`, the feeders also leave reports on many. That slows the next 20
 epochs or so, which the run must have, and which should not be counted.
 
+With `--freeze-at` and `--thaw-after`, the largest minority is frozen under load, and then comes back. Each feeder says
+how long latency took to be usual again, and fails if that was longer than the fault. Raise `--patience` above it.
+
 If the cluster does not form, every machine stops with an error. Linux only.
 """
 
@@ -36,6 +39,7 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+from machine_returns import judge
 from machine_samples import sampling
 
 PORT = 7400
@@ -146,21 +150,26 @@ def is_announced(options: argparse.Namespace, epoch: int) -> bool:
     return bool(get(options, path, lambda lines: any(it.startswith(b"data:") for it in itertools.islice(lines, 10))))
 
 
-def lose_largest_minority(options: argparse.Namespace, node: subprocess.Popen[bytes], leader: int) -> bool:
-    """Freezes the leader and other nodes drawn at random, when `--freeze-at` is announced. Is this one of them?"""
+def lose_largest_minority(options: argparse.Namespace, node: subprocess.Popen[bytes], leader: int | None) -> bool:
+    """Freezes the leader and other nodes drawn at random, when `--freeze-at` is announced. Is this one gone for good?"""
     figures = {"end": usage(node) | counters(options), "timings": get(options, "/v1/timings")}
     figures["status"] = get(options, "/v1/status")
     (options.out / f"before-freeze-{options.index}.json").write_text(json.dumps(figures))
     save_traces(options, options.freeze_at - 5)
-    others = [index for index in range(len(options.hosts)) if index != leader]
-    if options.index not in [leader, *random.Random(0).sample(others, len(others) // 2 - 1)]:
+    # A node that was not told who leads must not make them one too many.
+    *drawn, last = random.Random(0).sample(range(len(options.hosts)), (len(options.hosts) - 1) // 2)
+    if options.index not in [*drawn, last if leader in drawn else leader]:
         return False
     path = f"/v1/announcements?from={options.freeze_at}"
     get(options, path, lambda events: any(line.startswith(b"data:") for line in events))
     node.send_signal(signal.SIGSTOP)
     (options.out / f"frozen-{options.index}.json").write_text(json.dumps({"at": time.time()}))
-    time.sleep(options.epochs - options.freeze_at)
-    return True
+    if options.thaw_after is None:
+        time.sleep(options.epochs - options.freeze_at)
+        return True
+    time.sleep(options.thaw_after)
+    node.send_signal(signal.SIGCONT)
+    return False
 
 
 def serve(options, deadline):
@@ -190,7 +199,7 @@ def serve(options, deadline):
             loaded_at = time.monotonic()
         is_freezing = options.freeze_at is not None and reaches(options.freeze_at - 3)
         if is_freezing:
-            leader = (get(options, "/v1/status") or {}).get("leader", 0)
+            leader = (get(options, "/v1/status") or {}).get("leader")
             if lose_largest_minority(options, node, leader):
                 return
         reaches(options.epochs)
@@ -254,6 +263,11 @@ def feed(options, deadline):
     print((options.out / f"part-{first}.jsonl").read_text().splitlines()[-1:])
     if any(producer.wait() for producer in producers):
         sys.exit("error: a producer failed or ran out of time, so its record is incomplete")
+    if options.thaw_after is not None:
+        records = [options.out / f"part-{part}.jsonl" for part in range(first, first + options.parts)]
+        print(outcome := judge(records, options.freeze_at, options.thaw_after))
+        if not outcome.is_good():
+            sys.exit("error: the return was too slow")
 
 
 def main():
@@ -268,7 +282,8 @@ def main():
     parser.add_argument("--feeders", type=int, default=1)
     parser.add_argument("--parts", type=int, default=2)
     parser.add_argument("--epochs", type=int, default=30)
-    parser.add_argument("--freeze-at", type=int, help="the epoch after which the largest minority is frozen for good")
+    parser.add_argument("--freeze-at", type=int, help="the epoch after which the largest minority is frozen")
+    parser.add_argument("--thaw-after", type=float, help="seconds after which it is resumed [default: never]")
     parser.add_argument("--explain-at", type=int, help="the epoch after which feeders report on the slowest so far")
     parser.add_argument("--timeout", type=float, default=540, help="seconds")
     parser.add_argument("--patience", type=float, default=60, help="end a run that is so many seconds behind")
@@ -285,6 +300,8 @@ def main():
         parser.error("--prepare is for machine 0")
     if options.explain_at and options.explain_at >= options.epochs:
         parser.error("--explain-at must be less than --epochs, since the nodes stop after the last")
+    if options.thaw_after is not None and (options.freeze_at or 0) < 10:
+        parser.error("--thaw-after needs a --freeze-at of 10 or more, to know what latency is usual")
     options.out.mkdir(parents=True, exist_ok=True)
     if options.prepare:
         return prepare(options)

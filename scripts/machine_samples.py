@@ -28,7 +28,7 @@ KINDS = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 BUSY = ("user", "nice", "system", "irq", "softirq")
 METRICS = (
     "peer_(?:sent|received)_bytes|peer_sent_messages|generations|(?:announced|closed|checkpointed)_epochs"
-    "|acknowledged_rows|refusing_input|memory_used_bytes|ledger_term"
+    "|acknowledged_rows|refusing_input|memory_used_bytes|ledger_term|held_batches|ready|serving|missing_fragments"
 )
 
 

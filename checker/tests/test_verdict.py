@@ -5,7 +5,7 @@ from pathlib import Path
 
 from blackbox import accounts
 from blackbox.record import AWAITED, NO_REPLY, Announcement, Batch, Exchange, Fault, Load
-from blackbox.verify import feed, rings, verdict
+from blackbox.verify import feed, recovery, rings, verdict
 from blackbox.verify.history import History
 
 from .story import Story, rows_of
@@ -143,6 +143,19 @@ class Verdicts(unittest.TestCase):
         story = Story()
         story.read("status", 4).reply["announced_epoch"] = 2
         self.assertEqual(kinds(story), {"retracted-announcement"})
+
+    def test_a_backlog_that_never_drains_fails(self) -> None:
+        def found(delay: int) -> list[str]:
+            story = Story()
+            for epoch in range(6, 60):
+                story.events.append(Announcement(0, 0, epoch + 0.4, "", {"epoch": epoch}))
+            for event in story.events:
+                if isinstance(event, Announcement) and event.received > 2:
+                    event.received += delay
+            return [it.detail for it in recovery.stalls_end_within_30_seconds(History(story.events))]
+
+        self.assertEqual(found(0), [])
+        self.assertEqual(found(15), ["epochs were still late 72.5 s after pause"])
 
     def test_a_stall_of_over_30_seconds_fails(self) -> None:
         story = Story()

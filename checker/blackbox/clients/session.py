@@ -50,6 +50,12 @@ class Session:
         with self._lock:
             self.last_epoch_used = max(self.last_epoch_used, epoch)
 
+    def is_on_time(self) -> bool:
+        """Whether the latest epoch that is due has been announced."""
+        if not self.started or not self.run.period:
+            return True
+        return self.announced >= int((now() - self.started) / self.run.period)
+
     def await_backlog(self) -> bool:
         """Waits for the announcement of the next epoch that is due, and for input to work."""
         epoch, since = self.announced + 2, now()

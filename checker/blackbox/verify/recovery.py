@@ -3,27 +3,43 @@
 from collections.abc import Iterator
 from dataclasses import dataclass
 from math import inf
+from statistics import median
 
 from ..record import Fault
 from .history import History, Violation
 
 _PROMISED = 30
+#: However quick epochs were before any fault, one that takes under so many seconds is as usual.
+_ON_TIME = 2
 _SERVICES = ("status", "account", "members", "feed", "subscribe")
 
 
 @dataclass
 class Recovery:
-    """`backlog` runs from the fault's end; `worst` is the longest that any epoch was overdue."""
+    """`backlog` runs from the fault's end; `worst` is the longest that any epoch was overdue.
+
+    `until_usual` runs from the fault's end too, until an epoch is as quick as usual, and is None if none is before
+    the next fault. `watched` is the time until that fault, or until the record ends.
+    """
 
     fault: Fault
     backlog: float
     worst: float
+    until_usual: float | None
+    watched: float
 
 
 def recoveries(history: History) -> list[Recovery]:
     begins = [fault.begin for fault in history.faults[1:]] + [inf]
+    last_heard = max((heard.received for heard in history.first.values()), default=0)
     return [
-        Recovery(fault, _backlog(history, fault), _worst(history, fault.begin, until))
+        Recovery(
+            fault,
+            _backlog(history, fault),
+            max(_waits(history, fault.begin, until).values(), default=0),
+            _until_usual(history, fault, until),
+            min(until, last_heard) - fault.end,
+        )
         for fault, until in zip(history.faults, begins)
     ]
 
@@ -46,13 +62,22 @@ def _backlog(history: History, fault: Fault) -> float:
     return history.first[epoch].received - fault.end if epoch in history.first else inf
 
 
-def _worst(history: History, begin: float, end: float) -> float:
-    waits = [
-        heard.received - due
+def _waits(history: History, begin: float, end: float) -> dict[float, float]:
+    """How long each epoch took that was due in that time, by when it was announced."""
+    return {
+        heard.received: heard.received - due
         for epoch, heard in history.first.items()
         if (due := history.due(epoch)) is not None and begin <= due < end
-    ]
-    return max(waits, default=0)
+    }
+
+
+def _until_usual(history: History, fault: Fault, until: float) -> float | None:
+    if history.run.period is None:
+        return 0
+    before = _waits(history, 0, history.faults[0].begin).values()
+    usual = max(_ON_TIME, 2 * median(before or [0]))
+    waits = _waits(history, fault.end, until)
+    return min((at - fault.end for at, wait in waits.items() if wait < usual), default=None)
 
 
 def stalls_end_within_30_seconds(history: History) -> Iterator[Violation]:
@@ -60,6 +85,12 @@ def stalls_end_within_30_seconds(history: History) -> Iterator[Violation]:
         if recovery.backlog > _PROMISED:
             yield Violation(
                 "slow-recovery", f"{recovery.backlog:.1f} s after {recovery.fault.name}"
+            )
+        # A backlog that is carried along for ever has each of its epochs announced in time.
+        took = recovery.watched if recovery.until_usual is None else recovery.until_usual
+        if took > _PROMISED:
+            yield Violation(
+                "slow-recovery", f"epochs were still late {took:.1f} s after {recovery.fault.name}"
             )
     # A stall may also begin later, for instance when a node that came back is given workers.
     for epoch, heard in history.first.items():

@@ -66,9 +66,11 @@ def _evidence(history: History) -> list[str]:
 
 def _recoveries(history: History) -> list[str]:
     lines = [f"{'fault':<64}{'lasted':>8}{'backlog announced after':>26}{'worst epoch':>14}"]
+    lines[0] += f"{'as usual after':>17}"
     for each in recovery.recoveries(history):
         lasted = each.fault.end - each.fault.begin
         lines.append(
             f"{each.fault.name:<64}{lasted:6.1f} s{each.backlog:24.1f} s{each.worst:12.1f} s"
+            + ("" if each.until_usual is None else f"{each.until_usual:15.1f} s")
         )
     return lines

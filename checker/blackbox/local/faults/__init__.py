@@ -34,6 +34,7 @@ HARDER: dict[str, Harm] = {
 #: These must be named: they need root or virtual machines, work only once, or take minutes.
 SPECIAL: dict[str, Harm] = {
     "full-disk": disks.fill,
+    "long-pause": processes.long_pause,
     "outgrow-originals": resizing.outgrow_originals,
     "resume-snapshot": snapshots.resume_snapshot,
     "rot": damage.rot,

@@ -40,6 +40,13 @@ class Nemesis:
         self._recover()
         self.fault = Fault(next_step, now(), 0)
 
+    def watch_until_on_time(self) -> None:
+        """Ends the fault, and does no more until epochs are on time, so that the record shows when that was."""
+        self._recover()
+        wait_until(self._session.is_on_time)
+        time.sleep(HOLD)
+        self.fault = Fault("  nothing more", now(), 0)
+
     def _recover(self) -> bool:
         self.fault.end = now()
         self._session.recorder.note(self.fault)

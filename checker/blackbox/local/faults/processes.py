@@ -63,6 +63,16 @@ def pause(nemesis: Nemesis) -> None:
     nemesis.cluster.send(SIGCONT, nodes)
 
 
+def long_pause(nemesis: Nemesis) -> None:
+    """The rest go on without them, so they have much to catch up with, under load."""
+    nodes = nemesis.minority()
+    nemesis.cluster.send(SIGSTOP, nodes)
+    nemesis.leave_unmended("  resumed")
+    time.sleep(3 * HOLD)
+    nemesis.cluster.send(SIGCONT, nodes)
+    nemesis.watch_until_on_time()
+
+
 def starve(nemesis: Nemesis) -> None:
     """Amid a recovery, every node runs for a third of the time, in fits, as when overloaded."""
     cluster = nemesis.cluster
