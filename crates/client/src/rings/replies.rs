@@ -101,6 +101,9 @@ pub struct Link<I = Id> {
     pub sum: i64,
     /// When its sighting lapses, in RFC 3339, if it has one.
     pub until: Option<String>,
+    /// How many keys of `keyed_links` hold it, if any do.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub keys: Option<u64>,
 }
 
 /// One ring, whole: the document to file with a freeze.
@@ -120,6 +123,9 @@ pub struct Evidence<I = Id> {
     /// The ring.
     #[serde(flatten)]
     pub ring: Ring<I>,
+    /// Why the account is alone, and its links are not listed, if it is ignored or over its limit.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub muted: Option<Muted>,
     /// Its accounts.
     pub members: Vec<I>,
     /// Those of them that are flagged.
