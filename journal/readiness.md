@@ -88,11 +88,13 @@ A node is *whole* when it has the log up to the record of its own start, and a s
 - after a start in a cluster with several replicas, until
   [its replica has caught up](../crates/cluster/README.md#a-planned-stop).
 
-There are two allowances, so that readiness holds steady under load and through the faults of others.
+There are three allowances, so that readiness holds steady under load and through the faults of others.
 
 - **A fragment may be 15 s late.** No write waits for the slowest holders, so a busy node always lacks a few of the
   newest. Those descriptors do not count on it: every majority can read their blobs without it. If one is later than
   that, as on a full disk, the node is not ready until it has all that it then lacked.
+- **A node that was paused or cut off does without what was stored meanwhile,** in a cluster of over five. No descriptor
+  counts on it for that. See [the return of nodes](returning-nodes.md).
 - **An election may take 5 s.** Nobody serves between one leader and the next. A node that was serving stays ready for
   that long, and for as long again after each split vote, and so one that is cut off takes 5 s to say that it is not. On
   [slow disks](slow-disks.md#slow-disks-the-rules-in-full) both are longer, by four times the back-off. A node that has

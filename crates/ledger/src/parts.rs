@@ -359,7 +359,8 @@ impl Parts {
             self.out.quarantine(GONE_BACK);
             changes.outcomes.clear();
         }
-        self.blobs.follow(&changes, &self.state, self.incarnation().is_some());
+        let is_returning = !self.consensus.reachable().contains(self.config.node);
+        self.blobs.follow(&changes, &self.state, self.incarnation().is_some(), is_returning);
         let has = |is_meant: fn(&StateEvent) -> bool| changes.events.iter().any(is_meant);
         let has_other_nodes = has(|it| matches!(it, StateEvent::Reset | StateEvent::Membership(_)));
         if has_other_nodes {

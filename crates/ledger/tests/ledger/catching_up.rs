@@ -180,3 +180,66 @@ fn a_node_that_returns_is_not_counted_on_until_it_has_caught_up_unless_it_is_nee
     world.run_until("catching up", |it| away.iter().all(|&node| has_caught_up(it, node, leader)));
     assert_eq!(world.ledger(leader).term(), term);
 }
+
+/// Of nine nodes, the largest minority was away while the rest stored 40 batches, and is back and whole.
+fn after_an_absence(snapshot_every: u64, restarts: bool) -> (World, Vec<usize>) {
+    let mut world = World::with(9, 0, |config| config.snapshot_every = snapshot_every);
+    let order = world.leader_first();
+    let (leader, away) = (order[0], order[5..].to_vec());
+    world.submit(leader, batch(0, None)).unwrap();
+    world.run_for(seconds(1));
+    world.isolate(&away);
+    world.run_for(seconds(2));
+    (1..=40).for_each(|it| assert_eq!(world.submit(leader, batch(it, None)), acknowledged(0)));
+    grow_the_log(&mut world, leader, 8, 16 << 10);
+    world.run_for(seconds(30));
+    world.cuts.clear();
+    away.iter().filter(|_| restarts).for_each(|&node| world.start(node));
+    world.settle();
+    world.run_for(seconds(20));
+    assert!(away.iter().all(|&node| world.ledger(node).is_whole()));
+    (world, order)
+}
+
+fn rebuilt_by(world: &World, nodes: &[usize]) -> u64 {
+    nodes.iter().map(|&node| world.ledger(node).statistics().repaired).sum()
+}
+
+#[test]
+fn nodes_that_were_only_away_rebuild_nothing_and_every_majority_can_still_read_everything() {
+    for survivor in 0..5 {
+        let (mut world, order) = after_an_absence(u64::MAX / 4, false);
+        assert_eq!(rebuilt_by(&world, &order[5..]), 0);
+        (0..5).filter(|&it| it != survivor).for_each(|it| world.kill(order[it]));
+        world.settle();
+        assert_eq!(world.read_everything(order[8]).len(), 41);
+    }
+}
+
+#[test]
+fn the_holders_can_then_lose_their_disks_one_minority_after_another() {
+    let (mut world, order) = after_an_absence(u64::MAX / 4, false);
+    for minority in [&order[..4], &order[4..8]] {
+        for &node in minority {
+            world.replace_disk(node, MemoryDisk::default());
+            world.start(node);
+        }
+        world.run_until("the rebuilding", |it| {
+            minority.iter().all(|&node| it.ledger(node).is_whole())
+        });
+    }
+    order[..4].iter().for_each(|&node| world.kill(node));
+    world.settle();
+    assert_eq!(world.read_everything(order[8]).len(), 41);
+}
+
+/// The catalog does not keep a blob's holders. See `journal/bugs/a-node-that-was-away-fetched-all-that-was-saved.md`.
+#[test]
+#[should_panic(expected = "needless rebuilds")]
+fn known_bug_a_node_that_restarts_or_needs_a_snapshot_rebuilds_what_nothing_counts_on() {
+    let rebuilt = [(u64::MAX / 4, true), (32, false)].map(|(snapshot_every, restarts)| {
+        let (world, order) = after_an_absence(snapshot_every, restarts);
+        rebuilt_by(&world, &order[5..])
+    });
+    assert!(rebuilt.contains(&0), "needless rebuilds: {rebuilt:?}");
+}
