@@ -8,8 +8,10 @@ from pathlib import Path
 
 # The longest that the return may leave the cluster without an announcement, in seconds.
 LONGEST_WAIT = 5
-# An epoch is as quick as usual if it takes under this many times the slowest before the fault.
+# An epoch is as quick as usual if it takes under this many times the slowest before the fault, or meets the
+# target for latency.
 USUAL_TIMES = 1.5
+TARGET = 0.3
 # Latency is usual again from the first of so many such epochs in a row.
 IN_A_ROW = 10
 
@@ -46,7 +48,7 @@ def judge(records: list[Path], freeze_at: int, away: float) -> Return:
     times = [back_at, *(announced[epoch] for epoch in later)]
     longest_wait = max((second - first for first, second in itertools.pairwise(times)), default=float("inf"))
     # The first half may still be saving the load, and the last three epochs are slowed by taking figures.
-    usual = USUAL_TIMES * max(latencies[freeze_at // 2 : freeze_at - 3])
+    usual = max(TARGET, USUAL_TIMES * max(latencies[freeze_at // 2 : freeze_at - 3]))
     for epoch in later[: max(0, len(later) - IN_A_ROW + 1)]:
         if max(latencies[epoch : epoch + IN_A_ROW]) < usual:
             return Return(away, longest_wait, announced[epoch] - back_at, statistics.median(latencies[epoch:]))

@@ -152,7 +152,9 @@ class Verdicts(unittest.TestCase):
             for event in story.events:
                 if isinstance(event, Announcement) and event.received > 2:
                     event.received += delay
-            return [it.detail for it in recovery.stalls_end_within_30_seconds(History(story.events))]
+            return [
+                it.detail for it in recovery.stalls_end_within_30_seconds(History(story.events))
+            ]
 
         self.assertEqual(found(0), [])
         self.assertEqual(found(15), ["epochs were still late 72.5 s after pause"])

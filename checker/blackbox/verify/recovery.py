@@ -18,8 +18,8 @@ _SERVICES = ("status", "account", "members", "feed", "subscribe")
 class Recovery:
     """`backlog` runs from the fault's end; `worst` is the longest that any epoch was overdue.
 
-    `until_usual` runs from the fault's end too, until an epoch is as quick as usual, and is None if none is before
-    the next fault. `watched` is the time until that fault, or until the record ends.
+    `until_usual` runs from the fault's end too, until an epoch is as quick as usual. It is None
+    if none is before the next fault. `watched` is the time until that, or until the record ends.
     """
 
     fault: Fault

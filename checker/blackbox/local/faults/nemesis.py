@@ -41,7 +41,7 @@ class Nemesis:
         self.fault = Fault(next_step, now(), 0)
 
     def watch_until_on_time(self) -> None:
-        """Ends the fault, and does no more until epochs are on time, so that the record shows when that was."""
+        """Ends the fault, and waits until epochs are on time, so that the record shows when."""
         self._recover()
         wait_until(self._session.is_on_time)
         time.sleep(HOLD)

@@ -10,10 +10,12 @@ use parking_lot::Mutex;
 use tidewater_cluster::{Lane, NodeId};
 
 type Work = Box<dyn FnOnce() + Send>;
+/// A peer, and one of the lanes to it.
+type Key = (NodeId, usize);
 
 /// Has an entry for each lane to a peer on which another thread is at work, or is about to be.
 #[derive(Clone, Default)]
-pub(crate) struct Encoder(Arc<Mutex<HashMap<(NodeId, usize), VecDeque<Work>>>>);
+pub(crate) struct Encoder(Arc<Mutex<HashMap<Key, VecDeque<Work>>>>);
 
 impl Encoder {
     /// Whether a message for that lane would have to wait. Only its one sender can make that true.
@@ -33,7 +35,7 @@ impl Encoder {
         is_new.then_some(move || std::iter::from_fn(|| encoder.next(key)).for_each(|work| work()))
     }
 
-    fn next(&self, key: (NodeId, usize)) -> Option<Work> {
+    fn next(&self, key: Key) -> Option<Work> {
         let mut lanes = self.0.lock();
         let work = lanes.get_mut(&key)?.pop_front();
         if work.is_none() {
