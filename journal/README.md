@@ -90,6 +90,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [replicas](replicas.md) | Two replicas hide a lost machine, at twice the state. They are the default from 16 hosts up. |
 | [restarted-leader](restarted-leader.md) | Store the last term led, so that a resumed leader is exposed even after a restart. |
 | [retention](retention.md) | Let an epoch age only by the epochs that close after its announcement, and have the engine tell jobs what to forget. |
+| [returning-nodes](returning-nodes.md) | Send what was missed once, hold a batch in place of refusing it, and rebuild nothing that is not counted on. |
 | [rolling-back](rolling-back.md) | Keep an undo log of keyed state, so that a new generation fetches only the workers that were lost, and a planned change fetches those ahead. |
 | [rolling-upgrades](rolling-upgrades.md) | Try a new build as a shadow of the old one, and raise one format for disk and wire only when every node has it. |
 | [running-ahead](running-ahead.md) | Beginning an epoch at its first commit gains 10 ms. It is built, and not yet in the product. |

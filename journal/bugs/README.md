@@ -33,6 +33,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | Entry | In short |
 |---|---|
 | [a-false-leap-was-believed-for-having-lasted](a-false-leap-was-believed-for-having-lasted.md) | A false leap of the clocks was believed for having lasted |
+| [a-node-that-was-away-fetched-all-that-was-saved](a-node-that-was-away-fetched-all-that-was-saved.md) | A node that was away fetched all that was saved |
 | [a-repeat-under-one-gtid-showed-old-rows](a-repeat-under-one-gtid-showed-old-rows.md) | A repeat under one GTID showed old rows |
 | [a-slow-clock-in-a-bare-majority-stops-time](a-slow-clock-in-a-bare-majority-stops-time.md) | A slow clock in a bare majority stopped the closing times |
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
@@ -69,12 +70,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
+| [a-backlog-never-drained](a-backlog-never-drained.md) | A backlog never drained |
 | [a-backup-on-a-bare-mount-point-succeeded](a-backup-on-a-bare-mount-point-succeeded.md) | A backup to a bare mount point succeeded |
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-conversion-ran-twice](a-conversion-ran-twice.md) | A conversion ran twice if a node came late to an upgrade |
 | [a-false-leap-lapsed-sightings-for-good](a-false-leap-lapsed-sightings-for-good.md) | A false leap of the clocks lapsed sightings for good |
 | [a-first-load-of-many-merchants-outgrows-the-forecast](a-first-load-of-many-merchants-outgrows-the-forecast.md) | A first load of many merchants outgrew the memory forecast |
+| [a-forwarded-batch-got-503-for-want-of-room](a-forwarded-batch-got-503-for-want-of-room.md) | A forwarded batch got `503` for want of room |
 | [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
 | [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
@@ -597,6 +600,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [the-busiest-workers-shared-a-machine](the-busiest-workers-shared-a-machine.md) | A new cluster put the top and all the middles on one machine |
 | [the-console-hid-alerts](the-console-hid-alerts.md) | The console hid alerts, and opened the wrong one |
 | [the-console-hid-flags-and-causes](the-console-hid-flags-and-causes.md) | The console hid flags, and the causes of alerts |
+| [the-leader-drowned-in-copies-of-its-log](the-leader-drowned-in-copies-of-its-log.md) | The leader drowned in copies of its log |
 | [the-programs-pages-counted-as-state](the-programs-pages-counted-as-state.md) | The program's own pages counted as the job's state |
 | [the-readmes-first-commands-failed](the-readmes-first-commands-failed.md) | The README's first commands failed |
 | [the-write-token-owned-no-producers](the-write-token-owned-no-producers.md) | `write.token` owned no producers |

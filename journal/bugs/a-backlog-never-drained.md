@@ -6,18 +6,18 @@
 mostly idle. Neither `status`, the log nor `tidewater_refusing_input` showed a refusal.
 
 **Cause.** Later epochs may hold an eighth of the room, and that went to whoever came first. So some batch for the very
-next epoch got `429`, and its client slept for a second, though the epoch opened a moment later. One epoch closed in each
-such sleep, which is the rate at which they fall due.
+next epoch got `429`, and its client slept for a second, though the epoch opened a moment later. One epoch closed in
+each such sleep, which is the rate at which they fall due.
 
-**Fix.** [A refusal that ends at an event waits for that event](../../crates/server/src/http/holding.rs), in the node, so
-every client gains. An early batch waits for its epoch's turn. One that is short of memory while earlier epochs are being
-computed waits for their announcements. A batch that comes while the job is behind waits unread for 5 s, not 1.
+**Fix.** [A refusal that ends at an event waits for that event](../../crates/server/src/http/holding.rs), in the node,
+so every client gains. An early batch waits for its epoch's turn. One that is short of memory while earlier epochs are
+being computed waits for their announcements. A batch that comes while the job is behind waits unread for 5 s, not 1.
 `holding_input` in `status` shows these waits, and so do `tidewater_held_batches` and `tidewater_held_seconds_total`.
 
 The backlog now clears in 1 s, with no `429`.
 
-**Cost.** Such a batch is refused after 5 s in which the cluster makes no progress, where it was refused at once or after
-1 s. Meanwhile it takes some of the room for uploads.
+**Cost.** Such a batch is refused after 5 s in which the cluster makes no progress, where it was refused at once or
+after 1 s. Meanwhile it takes some of the room for uploads.
 
 **Tests.** `a_batch_that_has_no_room_until_its_epoch_opens_waits_for_that_and_the_reports_say_so`, and
 `producers_that_are_behind_never_catch_up_with_an_idle_cluster.py`.

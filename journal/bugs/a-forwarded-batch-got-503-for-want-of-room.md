@@ -3,8 +3,8 @@
 **Fixed.** Two earlier checks saw it beside 1,000 producers. An independent record of clients' requests showed it with
 24.
 
-**How it showed.** With no fault, half of the batches of `ignored` got "no majority confirmed the request in time", within
-milliseconds.
+**How it showed.** With no fault, half of the batches of `ignored` got "no majority confirmed the request in time",
+within milliseconds.
 
 **Cause.** From eight producers on, small batches are forwarded to the leader. One that finds no room there is stored
 again by its own node. The forwarded copy might still apply, so that node turned any refusal into a timeout.

@@ -7,8 +7,8 @@ served in the 60 s after their return. The leader queued about 100 bytes for eac
 and epochs were up to 50 s apart. With two of five back and another killed, no epoch came for a minute.
 
 **Cause.** A message's lane followed from its size, so the leader's small probes overtook the entries that they asked
-about. Each answer had Raft send a full message again, and each moved the follower on by one entry, so the pauses between
-copies never grew.
+about. Each answer had Raft send a full message again, and each moved the follower on by one entry, so the pauses
+between copies never grew.
 
 **Fix.** A follower has [at most one large message](../../crates/ledger/src/raft/transfers.rs) on its way. Only
 questions follow it, in its own lane, and it is sent again only if an answer shows it lost. A full message is 32 MiB
