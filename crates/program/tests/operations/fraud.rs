@@ -61,7 +61,7 @@ fn every_input_is_loaded_and_exported_and_loads_into_another_cluster() {
         assert_eq!(cluster.rows("hubs")[1], "card:0,3,false");
         assert_eq!(
             cluster.rows("links customer:z")[1],
-            "customer:z,customer:b,0,9999-12-31T23:59:59.999Z"
+            "customer:z,customer:b,0,9999-12-31T23:59:59.999Z,0"
         );
         assert_eq!(
             cluster.rows("lookup card:9 card:0 customer:z")[1..],
