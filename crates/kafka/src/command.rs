@@ -134,7 +134,7 @@ impl Kafka {
             let sieve = Sieve { input: &job.inputs()[&mapping.input], topic, registry, overrides };
             mapping.of_events()?.iter().try_for_each(|it| sieve.input.check_mapping(it))?;
             let mut source = Source::open(brokers, topic, overrides).await?;
-            if mapping.input == UNLINKS || topics.len() > 1 {
+            if [UNLINKS, PAIR_CHANGES].contains(&&*mapping.input) || topics.len() > 1 {
                 source.extra_bytes = EXTRA_UNLINK_BYTES / topics.len();
             }
             feeds.push(Feed::new(source, sieve, mapping, self.assurances, name));

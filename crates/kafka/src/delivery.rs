@@ -91,7 +91,7 @@ impl Delivery<'_> {
         if !is_admitted && !self.batches.is_used(round, round.sequence).await? {
             before = Applied::By(self.batches.wait_for_close(before).await?);
         }
-        if !round.others.is_empty() && !keys.overruled.is_empty() {
+        if round.gives_pairs() && !keys.overruled.is_empty() {
             batch = batch.begun_in(self.open_since(round, polled).await?);
         }
         let verdict = self.batches.send(round, &batch).await?;

@@ -13,18 +13,23 @@ mod debezium;
 mod decoder;
 mod event;
 pub mod first_format;
+mod key;
 mod object;
 mod old_row;
 mod row;
 mod sightings;
+mod soft_deletes;
 mod stamp;
+mod table_name;
 #[cfg(test)]
 pub mod tests;
 
 pub use self::avro::Avro;
-pub use self::change::{Change, Does, Origin, Reading};
+pub use self::change::{Change, Does, Identity, Origin, Reading};
 pub use self::debezium::DOUBTFUL_OLD_ROW;
 pub use self::decoder::{Decoder, Schema, Schemas, schema_id};
 pub use self::event::{Event, EventId, Kind, Reach, RowHash, Writing};
+pub use self::key::KeyForm;
 pub use self::sightings::Sightings;
-pub use self::stamp::Stamp;
+pub use self::stamp::{Stamp, Steps};
+pub use self::table_name::TableName;

@@ -1,5 +1,6 @@
 //! One topic's part of each round: its records, read into rows.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use anyhow::{Result, bail, ensure};
@@ -12,7 +13,8 @@ use crate::keys::KeyColumn;
 use crate::late::LookBack;
 use crate::mapping::Mapping;
 use crate::mirror::Mirror;
-use crate::pairs::{Cleared, Pair, PairRows, UNLINKS};
+use crate::pairs::{Cleared, Pair, PairRows};
+use crate::quiet::Quiet;
 use crate::recall::Recall;
 use crate::record::{Found, Records};
 use crate::repeats::{Findings, Premises};
@@ -30,6 +32,7 @@ pub struct Feed<'a> {
     name: &'a str,
     recall: Recall,
     look_back: LookBack,
+    quiet: Quiet,
     /// The events since their counts were last written, and when that was.
     untold: (Tally, Option<Instant>),
 }
@@ -50,8 +53,8 @@ impl<'a> Feed<'a> {
         assurances: Assurances,
         name: &'a str,
     ) -> Self {
-        let (recall, look_back, untold) = Default::default();
-        Self { source, sieve, mapping, assurances, name, recall, look_back, untold }
+        let (recall, look_back, quiet, untold) = Default::default();
+        Self { source, sieve, mapping, assurances, name, recall, look_back, quiet, untold }
     }
 
     pub fn topic(&self) -> &'a str {
@@ -77,25 +80,33 @@ impl<'a> Feed<'a> {
         }
     }
 
-    /// Reads the next `counts` of records, for a round that `gives_pairs` if it has several topics.
+    /// Reads the next `counts` of records, for a round that takes the `most` from the `used` partitions of all topics.
+    /// It `gives_pairs` if its links must keep their order with unlinks.
     pub async fn take(
         &mut self,
         before: &Part,
         (spans, counts): (Vec<Span>, &mut impl Iterator<Item = usize>),
-        most: usize,
+        (most, used): (usize, usize),
         gives_pairs: bool,
     ) -> Result<Portion> {
         let (spans, records) = self.source.take(spans, counts).await?;
         if !self.assurances.clocks_agree {
-            self.source.rule_out_producers_clocks(&records)?;
+            self.source.rule_out_producers_clocks(&records, used)?;
         }
         if !self.assurances.split_transactions && records.iter().any(|it| !it.is_empty()) {
             self.source.rule_out_transactions(&spans, &records).await?;
         }
-        let mirror = before.mirror.clone().unwrap_or_else(|| Mirror::new(self.name));
+        let mirror = before.mirror.clone().map_or_else(|| Mirror::new(self.name), Mirror::renewed);
+        let is_quiet = self.quiet.has_lasted(mirror.waiting(), &spans, self.source.polled());
         let mirror = self.mapping.is_keyed.then_some(mirror);
         let (rules, records) = (
-            Rules { mirror, gives_pairs, start_at: before.start_at, ..Rules::new(&self.mapping) },
+            Rules {
+                mirror,
+                is_quiet,
+                gives_pairs,
+                start_at: before.start_at,
+                ..Rules::new(&self.mapping)
+            },
             Arc::new(records),
         );
         let sift = self.sieve.sift(rules.clone(), records.clone());
@@ -104,6 +115,7 @@ impl<'a> Feed<'a> {
             mapping: self.mapping.clone(),
             fits: before.fits && before.mapping.events == self.mapping.events,
             spans,
+            is_quiet,
             mirror: sifted.mirror.take(),
             ..before.emptied()
         };
@@ -112,7 +124,8 @@ impl<'a> Feed<'a> {
             (part.mapping, part.mirror) = (before.mapping.clone(), None);
         }
         part.events.take_if(|_| part.mapping.is_keyed);
-        part.mirror_before = rules.mirror.clone().filter(|_| part.has_records());
+        part.mirror_before =
+            rules.mirror.clone().filter(|_| part.has_records() || sifted.has_keyed_rows);
         Ok(Portion { part, records, rules, sifted })
     }
 
@@ -123,10 +136,10 @@ impl<'a> Feed<'a> {
             self.assurances.never_repeats || !sifted.needs_no_repeats,
             "the events of `{topic}` have no place in a log, being flattened or of a database whose log is not known, so one that Debezium writes again would bring back an old row; remove any ExtractNewRecordState, or have Kafka Connect deliver exactly once, and give --never-repeats"
         );
-        if let Some(Found { partition, offset, .. }) = sifted.vain_snapshot {
+        for &(Found { partition, offset, .. }, doubt) in &sifted.doubts {
             ensure!(
                 self.sieve.may_set_aside(partition, offset),
-                "the snapshot that ends at offset {offset} of `{topic}` partition {partition} cannot remove the rows that it lacks, since it was read out of Debezium's order; give --set-aside-before {partition}:{}, which applies its rows, and take another while the table is quiet",
+                "stopped at offset {offset} of `{topic}` partition {partition}: {doubt}; give --set-aside-before {partition}:{}, which applies its rows, and take another snapshot while the table is quiet",
                 offset + 1
             );
         }
@@ -175,12 +188,16 @@ impl<'a> Feed<'a> {
     }
 
     /// A `late` link would have been cleared. A late unlink can be neither applied nor left out with the right result.
-    pub async fn leave_out_late(&mut self, portion: &mut Portion, late: Cleared) -> Result<()> {
-        let are_unlinks = self.mapping.input == UNLINKS;
-        if late.is_empty() || are_unlinks && self.assurances.apply_late_unlinks {
+    pub async fn leave_out_late(&mut self, portion: &mut Portion, mut late: Cleared) -> Result<()> {
+        if late.is_empty() {
             return Ok(());
         }
-        for (partition, offset) in late.places().filter(|_| are_unlinks) {
+        let unlinks = portion.sifted.pairs.iter().filter(|it| it.1.is_unlink);
+        let unlinks = HashSet::<_>::from_iter(unlinks.map(|it| (it.0.partition, it.0.offset)));
+        if self.assurances.apply_late_unlinks {
+            late.retain(|partition, offset| !unlinks.contains(&(partition, offset)));
+        }
+        for (partition, offset) in late.places().filter(|it| unlinks.contains(it)) {
             let why = "this unlink reached Kafka after a link or sighting of its pair with a later timestamp had gone to the cluster, and would clear that too; give --apply-late-unlinks if it may, and otherwise check the producers' clocks, go on without it, unlink the pair again, and send again the links that it should keep";
             self.sieve.refuse(partition, offset, &why)?;
         }
@@ -230,8 +247,10 @@ impl<'a> Feed<'a> {
     /// The rows that `part` was written for, in a round of this `format`.
     pub async fn again(&mut self, part: &Part, format: u32, gives_pairs: bool) -> Result<Sifted> {
         let records = self.source.reread(part).await?;
-        let Part { mapping, repeats, cleared, mirror_before: mirror, start_at, .. } = part.clone();
-        let rules = Rules { format, mapping, repeats, cleared, mirror, gives_pairs, start_at };
+        let Part { mapping, repeats, cleared, mirror_before: mirror, is_quiet, start_at, .. } =
+            part.clone();
+        let rules =
+            Rules { format, mapping, repeats, cleared, mirror, is_quiet, gives_pairs, start_at };
         let sifted = self.sieve.sift(rules, records.into()).await?;
         if part.mapping.registry {
             self.sieve.refuse_other_registry(&sifted)?;

@@ -6,8 +6,8 @@ use crate::mapping::Hints;
 
 /// Covers what a round holds, and how its records are read.
 pub const FORMAT: u32 = 7;
-/// The first format that compares by value, judges no free text, and skips an event's bad id.
-const TYPED_FORMAT: u32 = 7;
+/// The first format that compares by value, judges no free text, skips an event's bad id, and reads a key's types.
+pub const TYPED_FORMAT: u32 = 7;
 /// The first format that judges what a row means, and reads a time of `infinity`.
 pub const JUDGING_FORMAT: u32 = 6;
 /// The first format whose reading heeds Debezium's header.
@@ -34,6 +34,10 @@ pub fn edition(format: u32) -> Edition {
 impl Dialect<'_> {
     pub fn is_strict(self) -> bool {
         self.format >= STRICT_FORMAT
+    }
+
+    pub fn is_typed(self) -> bool {
+        self.format >= TYPED_FORMAT
     }
 
     pub fn judges(self) -> bool {

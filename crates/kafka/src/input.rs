@@ -135,13 +135,14 @@ impl<'a> Rows<'a> {
         self.key = self.key_column.map(|it| it.key(fields));
         if self.pairs.is_some() || !self.cleared.is_empty() {
             let mut with_number = values.clone();
-            with_number[0] = Value::Integer(1);
-            let pair = Pair::of(fields, self.input.check(&with_number).is_ok());
+            let from = usize::from(columns[0] == "op");
+            with_number[from] = Value::Integer(1);
+            let pair = Pair::of(&fields[from..], self.input.check(&with_number).is_ok());
             ensure!(!self.cleared.contains(&pair), LeftOut::Overtaken);
             if let Some(pairs) = &mut self.pairs {
                 let (cells, mut line) = (pairs::as_pair_change(columns, fields), Vec::new());
                 write_row(&mut line, &cells);
-                pairs.push(PairRow { pair, is_unlink: columns.len() == 2, line });
+                pairs.push(PairRow { pair, is_unlink: cells[0] == "unlink", line });
                 return Ok(());
             }
         }

@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, HashMap};
 
 use anyhow::Result;
 
-use crate::pairs::{Pair, PairRows};
+use crate::pairs::{PAIR_CHANGES, Pair, PairRows};
 use crate::round::Part;
 use crate::sieve::{Rules, Sieve};
 use crate::source::Source;
@@ -34,8 +34,13 @@ impl LookBack {
         (source, sieve): (&Source<'_>, &mut Sieve<'_>),
         read: &Part,
     ) -> Result<Vec<(usize, i64, Pair)>> {
+        // A topic of all three kinds looks back in itself, and there a partition keeps its own order.
+        let is_own = read.mapping.input == PAIR_CHANGES;
+        if is_own && read.spans.len() < 2 {
+            return Ok(Vec::new());
+        }
         let Some(since) = rows.iter().map(|it| it.0.time).min() else { return Ok(Vec::new()) };
-        let mut latest = HashMap::new();
+        let mut latest = HashMap::<_, BTreeMap<_, i64>>::new();
         let firsts = source.first_after(since.saturating_sub(1)).await?;
         let known = std::mem::take(&mut self.stretches);
         for (index, (first, end)) in firsts.into_iter().zip(read.ends()).enumerate() {
@@ -55,7 +60,8 @@ impl LookBack {
                                 .as_ref()
                                 .is_some_and(|it| it.has_left_out(index, found.offset))
                             {
-                                let time = latest.entry(row.pair).or_insert(found.time);
+                                let times = latest.entry((row.pair, row.is_unlink)).or_default();
+                                let time = times.entry(index).or_insert(found.time);
                                 *time = found.time.max(*time);
                             }
                         }
@@ -67,9 +73,9 @@ impl LookBack {
             }
         }
         let late = rows.iter().filter(|(found, row)| {
-            latest
-                .get(&row.pair)
-                .is_some_and(|&it| it > found.time || it == found.time && row.is_unlink)
+            let times = latest.get(&(row.pair, !row.is_unlink)).into_iter().flatten();
+            (times.filter(|it| !is_own || *it.0 != found.partition))
+                .any(|(_, &it)| it > found.time || it == found.time && row.is_unlink)
         });
         Ok(late.map(|(found, row)| (found.partition, found.offset, row.pair)).collect())
     }

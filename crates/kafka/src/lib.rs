@@ -37,7 +37,7 @@
 //! | `source`, `start`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
 //! | `assurances`, `lookout` | Stop where a batch might end at a state that the topic was never in. |
 //! | `mapping`, `encoding`, `faults`, `registry`, `input`, `sieve`, `batch_size`, `feed`, `supply` | Turn records into a batch, and stop at one that cannot be read. |
-//! | `mirror`, `versions`, `moving` | Turn a table's changes into keyed rows, which may come twice or late. |
+//! | `mirror`, `quiet`, `moving` | Turn a table's changes into keyed rows, which may come twice or late. |
 //! | `keys`, `last_epoch`, `repeats`, `recall` | For other inputs, keep the order of settings, and leave out what Debezium repeats. |
 //! | `pairs`, `late`, `roster`, `takeover` | Keep the topics of links and unlinks in order, within one connector. |
 //! | `formats`, `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
@@ -72,6 +72,7 @@ mod overrides;
 mod pairs;
 mod progress;
 mod publisher;
+mod quiet;
 mod reader;
 mod recall;
 mod record;
@@ -85,6 +86,5 @@ mod start;
 mod supply;
 mod takeover;
 mod timings;
-mod versions;
 
 pub use self::command::Kafka;

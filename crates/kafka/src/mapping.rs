@@ -41,14 +41,30 @@ pub struct Hints {
     #[arg(long, value_name = "WORD")]
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub allow_id: Vec<String>,
-    /// A table's row links nothing while this field is set, as `deleted_at` may be, or has this value
-    #[arg(long, value_name = "FIELD[=VALUE]")]
+    /// A table's row links nothing while this field is set, as `deleted_at` may be, or has this value, or has not
+    #[arg(long, value_name = "FIELD[=VALUE|!=VALUE]")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub soft_deletes: Option<String>,
-    /// Your word that a table's key now has these fields, and that you take a snapshot if its values have changed
+    /// Your word that a table's key now has these fields or types, and that you take a snapshot if its values have changed
     #[arg(long, value_name = "FIELD,…")]
     #[serde(skip_serializing_if = "Option::is_none")]
     pub new_key: Option<String>,
+    /// Your word that the topic's only table now has this name. The connector says what to give when it needs this
+    #[arg(long, value_name = "TABLE")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub renamed_table: Vec<String>,
+    /// Your word that this table has rows of its own, as a shard or a partition does. It may end in `*`
+    #[arg(long, value_name = "TABLE")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub other_table: Vec<String>,
+    /// Remove the links of this table, and leave out its events
+    #[arg(long, value_name = "TABLE")]
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub gone_table: Vec<String>,
+    /// Your word that a negative id from MySQL is a real one, and no BIGINT UNSIGNED
+    #[arg(long, conflicts_with = "unsigned_ids")]
+    #[serde(skip_serializing_if = "Not::not")]
+    pub signed_ids: bool,
     /// Read a negative id as one of 2^63 or more, which is how Debezium writes MySQL's BIGINT UNSIGNED
     #[arg(long)]
     #[serde(skip_serializing_if = "Not::not")]

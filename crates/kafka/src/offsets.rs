@@ -59,15 +59,15 @@ impl<'a> Offsets<'a> {
             let head = head.filter(|it| it.round.applied.is_by(epoch));
             let Some((round, link)) = head.map(|it| (&it.round, it.link)) else { return Ok(None) };
             match *self.settled.borrow_and_update() {
-                _ if reached == Reached::Round => return Ok(Some(each(round, Part::starts))),
+                _ if reached == Reached::Round => return Ok(before(round)),
                 Some(it) if !round.has_batch() && it.batches <= round.sequence => {
-                    return Ok(Some(each(round, Part::starts)));
+                    return Ok(before(round));
                 }
                 Some(it) if it.link == link && is_later(it.applied) => {
-                    return Ok(Some(each(round, Part::starts)));
+                    return Ok(before(round));
                 }
                 Some(it) if it.link == link => {
-                    return Ok(it.applied.is_by(epoch).then(|| each(round, Part::ends)));
+                    return Ok(after(round).filter(|_| it.applied.is_by(epoch)));
                 }
                 // The batch is on its way, or the intake has yet to check that the log is whole.
                 _ => {}
@@ -80,6 +80,21 @@ impl<'a> Offsets<'a> {
             timeout(POLL_EVERY, self.settled.changed()).await.ok();
         }
     }
+}
+
+/// The offsets that the output reflects before the batch of `round`. While a floor waits, it reflects none exactly.
+fn before(round: &Round) -> Option<ByTopic> {
+    let mirror = round.main.mirror_before.as_ref().or(round.main.mirror.as_ref());
+    mirror.is_none_or(|it| it.waiting().is_empty()).then(|| each(round, Part::starts))
+}
+
+fn after(round: &Round) -> Option<ByTopic> {
+    round
+        .main
+        .mirror
+        .as_ref()
+        .is_none_or(|it| it.waiting().is_empty())
+        .then(|| each(round, Part::ends))
 }
 
 pub fn each(round: &Round, offsets: fn(&Part) -> Vec<i64>) -> ByTopic {

@@ -29,7 +29,7 @@ pub struct OverrideFlags {
     /// exported and loaded into this one, or migrated.
     #[arg(long, value_name = "OLD_NAME")]
     pub continue_from: Option<String>,
-    /// With a new --name, begin with the records of this time and later, in RFC 3339. A backfill has the earlier ones.
+    /// With a new --name, begin with the records of this time and later, in RFC 3339 with its zone. A backfill has the earlier ones.
     #[arg(long, value_name = "TIME", value_parser = time_of_start, conflicts_with_all = ["continue_from", "debezium_set_up"])]
     start_at: Option<i64>,
     /// Your word that this field of the events is spelt right, though the first ones lack it.
@@ -76,6 +76,11 @@ impl OverrideFlags {
 /// The value of `--start-at`, in milliseconds from 1970.
 fn time_of_start(text: &str) -> Result<i64> {
     let time = Value::Text(text.as_bytes()).time().context("write it like 2026-03-01T12:00:00Z")?;
+    let clock = text.trim().split_once(['T', 't', ' ']).map_or("", |it| it.1);
+    ensure!(
+        clock.ends_with(['Z', 'z']) || clock.ends_with("UTC") || clock.contains(['+', '-', '−']),
+        "it has no zone, so it could be hours from the time that you mean; end it in Z for UTC, or in an offset such as +05:30"
+    );
     let latest = std::time::UNIX_EPOCH.elapsed().unwrap_or_default() + CLOCKS_DIFFER_BY;
     ensure!(
         i128::from(time.0) <= latest.as_millis() as i128,

@@ -4,7 +4,7 @@
 //! but for those that its own later unlinks would clear. Every epoch then ends at a state that the topics were in.
 
 use std::borrow::Cow;
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use serde::{Deserialize, Serialize};
 use siphasher::sip::SipHasher13;
@@ -45,6 +45,22 @@ pub fn are_opposed(one: &str, other: &str) -> bool {
     clears(one) && links(other) || clears(other) && links(one)
 }
 
+/// Leaves out the links of one topic of [`PAIR_CHANGES`] that its later unlinks clear. A partition keeps its own order.
+pub fn combine_one(rows: &PairRows) -> (Vec<u8>, Keys) {
+    let mut unlinks = HashMap::<_, BTreeMap<_, (i64, i64)>>::new();
+    for (found, row) in rows.iter().filter(|it| it.1.is_unlink) {
+        let last =
+            unlinks.entry(row.pair).or_default().entry(found.partition).or_insert((0, found.time));
+        *last = (found.offset, found.time.max(last.1));
+    }
+    batch_of(rows.iter().filter(|(found, row)| {
+        let is_later = |(&partition, &(offset, time)): (&usize, &(i64, i64))| {
+            if partition == found.partition { offset > found.offset } else { time > found.time }
+        };
+        row.is_unlink || !unlinks.get(&row.pair).is_some_and(|it| it.iter().any(is_later))
+    }))
+}
+
 /// The batch of these `rows` as CSV, and the pairs that it links and unlinks. Within a millisecond, an unlink is first.
 pub fn combine<'r>(rows: impl Iterator<Item = &'r (Found, PairRow)> + Clone) -> (Vec<u8>, Keys) {
     let mut unlinked_at = HashMap::new();
@@ -52,12 +68,16 @@ pub fn combine<'r>(rows: impl Iterator<Item = &'r (Found, PairRow)> + Clone) -> 
         let time = unlinked_at.entry(row.pair).or_insert(found.time);
         *time = found.time.max(*time);
     }
+    batch_of(rows.filter(|(found, row)| {
+        row.is_unlink || unlinked_at.get(&row.pair).is_none_or(|&it| it <= found.time)
+    }))
+}
+
+fn batch_of<'r>(rows: impl Iterator<Item = &'r (Found, PairRow)>) -> (Vec<u8>, Keys) {
     let (mut csv, mut keys) = (Vec::from(HEADER), Keys::default());
-    for (found, row) in rows {
-        if row.is_unlink || unlinked_at.get(&row.pair).is_none_or(|&it| it <= found.time) {
-            csv.extend_from_slice(&row.line);
-            if row.is_unlink { &mut keys.overruled } else { &mut keys.set }.insert(row.pair.0);
-        }
+    for (_, row) in rows {
+        csv.extend_from_slice(&row.line);
+        if row.is_unlink { &mut keys.overruled } else { &mut keys.set }.insert(row.pair.0);
     }
     (csv, keys)
 }
@@ -76,6 +96,7 @@ impl Pair {
 /// A valid `row` of the input with these `columns`, as one of [`PAIR_CHANGES`].
 pub fn as_pair_change<'r>(columns: &[&str], row: &'r [Cow<str>]) -> [&'r str; 4] {
     let (op, until) = match columns.get(2) {
+        Some(&"to") => return [row[0].trim(), &row[1], &row[2], &row[3]],
         None => ("unlink", ""),
         Some(&"until") => ("sight", &*row[2]),
         Some(_) => (if row[2].contains('-') { "remove" } else { "add" }, ""),
@@ -95,6 +116,10 @@ impl Cleared {
     pub fn extend(&mut self, rows: Vec<(usize, i64, Pair)>) {
         self.0.extend(rows);
         self.0.sort_by_key(|it| (it.0, it.1));
+    }
+
+    pub fn retain(&mut self, keeps: impl Fn(usize, i64) -> bool) {
+        self.0.retain(|it| keeps(it.0, it.1));
     }
 
     /// Each one's partition and offset.

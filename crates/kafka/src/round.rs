@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-use crate::formats::{FIRST_FORMAT, FORMAT};
+use crate::formats::{FIRST_FORMAT, FORMAT, TYPED_FORMAT};
 use crate::mapping::Mapping;
 use crate::mirror::Mirror;
 use crate::pairs::{Cleared, PAIR_CHANGES};
@@ -31,7 +31,7 @@ pub struct Round {
     /// What `cluster` shares with every cluster that is salvaged or restored from it.
     #[serde(default)]
     pub lineage: Option<String>,
-    /// How many batches came before. A round without records has none of its own.
+    /// How many batches came before. A round without records has none of its own, unless it sends a floor.
     pub sequence: u64,
     /// When the last of those was applied.
     #[serde(default)]
@@ -70,12 +70,15 @@ pub struct Part {
     pub start_at: Option<i64>,
     /// By partition.
     pub spans: Vec<Span>,
-    /// If its rows are keyed, what their versions depend on. A round without records needs none.
+    /// If its rows are keyed, what their versions depend on. A round without a batch has none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mirror_before: Option<Mirror>,
     /// The same, for the next round's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub mirror: Option<Mirror>,
+    /// Whether the floors that were waiting for quiet partitions are in the batch.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_quiet: bool,
     /// Absent until the topic has had a Debezium event.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub events: Option<Events>,
@@ -231,9 +234,9 @@ impl Part {
 
     /// The part that follows this one if nothing happens.
     pub fn emptied(&self) -> Self {
-        let (spans, (mirror_before, repeats, cleared)) =
+        let (spans, (mirror_before, is_quiet, repeats, cleared)) =
             (self.spans.iter().map(Span::emptied).collect(), Default::default());
-        Self { spans, mirror_before, repeats, cleared, ..self.clone() }
+        Self { spans, mirror_before, is_quiet, repeats, cleared, ..self.clone() }
     }
 }
 
@@ -262,7 +265,7 @@ impl Round {
     }
 
     pub fn has_batch(&self) -> bool {
-        self.parts().any(Part::has_records)
+        self.parts().any(|it| it.has_records() || it.mirror_before.is_some())
     }
 
     /// Whether any record has been read, by this connector or by one that it continues.
@@ -273,6 +276,12 @@ impl Round {
     /// The sequence of the first batch after this round.
     pub fn next_sequence(&self) -> u64 {
         self.sequence + u64::from(self.has_batch())
+    }
+
+    /// Whether its batch is put together from the rows of pairs, so that links keep their order with unlinks.
+    pub fn gives_pairs(&self) -> bool {
+        !self.others.is_empty()
+            || self.main.mapping.input == PAIR_CHANGES && self.format >= TYPED_FORMAT
     }
 
     /// The input that batch `sequence` of its log goes to.

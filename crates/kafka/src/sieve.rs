@@ -19,7 +19,7 @@ use crate::formats::{Dialect, FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT
 use crate::input::{self, Rows};
 use crate::keys::{self, KeyColumn, Keys};
 use crate::mapping::Mapping;
-use crate::mirror::Mirror;
+use crate::mirror::{Doubt, Keyed, Mirror, Setting};
 use crate::overrides::Overrides;
 use crate::pairs::{Cleared, PairRows};
 use crate::record::{Found, Record, Records};
@@ -49,6 +49,8 @@ pub struct Rules {
     pub cleared: Cleared,
     /// As it was before the round, if the rows are keyed.
     pub mirror: Option<Mirror>,
+    /// Whether the floors that were waiting are to be sent.
+    pub is_quiet: bool,
     /// Whether the rows are to join those of other topics, and so go to `pairs`.
     pub gives_pairs: bool,
     /// The records with earlier timestamps are left out.
@@ -65,8 +67,10 @@ pub struct Sifted {
     pub events: Vec<(Found, Event)>,
     /// Whether a keyed row has no version but its place in the topic, so that its repeat would count too.
     pub needs_no_repeats: bool,
-    /// The last row of a snapshot that cannot remove the rows which it lacks.
-    pub vain_snapshot: Option<Found>,
+    /// Whether there are keyed rows. A floor needs no record.
+    pub has_keyed_rows: bool,
+    /// The records after which the keyed rows may differ from the table.
+    pub doubts: Vec<(Found, Doubt)>,
     /// As the rows leave it, if they are keyed.
     pub mirror: Option<Mirror>,
     pub pairs: PairRows,
@@ -104,6 +108,7 @@ impl Rules {
             repeats: Repeats::default(),
             cleared: Cleared::default(),
             mirror: None,
+            is_quiet: false,
             gives_pairs: false,
             start_at: None,
         }
@@ -130,9 +135,11 @@ impl Rules {
         }
         let (Notes { keys, pairs, events, changes, rejects, tally }, mut mirror) =
             (notes, self.mirror.clone());
-        let new_key = self.mapping.hints.new_key.as_deref();
-        let keyed = mirror.as_mut().map(|it| it.follow(&changes, new_key)).transpose()?;
-        let vain_snapshot = keyed.as_ref().and_then(|it| it.vain_snapshot);
+        let (hints, partitions) = (&self.mapping.hints, records.len());
+        let setting = Setting { hints, partitions, is_quiet: self.is_quiet };
+        let mut keyed = mirror.as_mut().map(|it| it.follow(&changes, setting)).transpose()?;
+        let has_keyed_rows = keyed.as_ref().is_some_and(Keyed::has_rows);
+        let doubts = keyed.as_mut().map(|it| std::mem::take(&mut it.doubts)).unwrap_or_default();
         let (bytes, batch) = match keyed {
             Some(keyed) => (keyed.csv.len(), Batch::csv(keyed.csv)),
             None => {
@@ -148,7 +155,8 @@ impl Rules {
             keys: Keys::of(&keys),
             events,
             needs_no_repeats,
-            vain_snapshot,
+            has_keyed_rows,
+            doubts,
             mirror,
             pairs,
             polled: Vec::new(),

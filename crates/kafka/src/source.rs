@@ -206,12 +206,16 @@ impl<'a> Source<'a> {
         Ok(())
     }
 
-    /// Fails if the producers' timestamps would order these `records` among other partitions'.
-    pub fn rule_out_producers_clocks(&self, records: &Records) -> Result<()> {
-        let used = self.ends.iter().filter(|it| it.offset > 0).count();
+    /// How many partitions have had a record.
+    pub fn used_partitions(&self) -> usize {
+        self.ends.iter().filter(|it| it.offset > 0).count()
+    }
+
+    /// Fails if the producers' timestamps would order these `records` among those of all the `used` partitions.
+    pub fn rule_out_producers_clocks(&self, records: &Records, used: usize) -> Result<()> {
         ensure!(
             used < 2 || records.iter().flatten().all(|it| it.has_brokers_time),
-            "the partitions of `{}` are ordered only by their producers' timestamps, so a wrong clock could give results for a state that never existed; give --clocks-agree if those timestamps are right, or use a topic with message.timestamp.type=LogAppendTime",
+            "the records of `{}` are ordered among other partitions' only by their producers' timestamps, so a wrong clock could give results for a state that never existed; give --clocks-agree if those timestamps are right, or use a topic with message.timestamp.type=LogAppendTime",
             self.topic
         );
         Ok(())

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::batch_size::BatchSize;
 use crate::feed::{Feed, Portion};
 use crate::merge;
-use crate::pairs::{self, Cleared, are_opposed};
+use crate::pairs::{self, Cleared, PAIR_CHANGES, are_opposed};
 use crate::round::{Part, Round};
 use crate::sieve::Sifted;
 use crate::timings::POLL_EVERY;
@@ -96,9 +96,14 @@ impl<'a> Supply<'a> {
     pub async fn again(&mut self, round: &Round) -> Result<Sifted> {
         let mut all = Vec::new();
         for (feed, part) in self.feeds.iter_mut().zip(round.parts()) {
-            all.push(feed.again(part, round.format, !round.others.is_empty()).await?);
+            all.push(feed.again(part, round.format, round.gives_pairs()).await?);
         }
-        Ok(combine(all))
+        Ok(combine(all, round.gives_pairs()))
+    }
+
+    /// As [`Round::gives_pairs`], for the next round.
+    fn gives_pairs(&self) -> bool {
+        self.feeds.len() > 1 || self.main().mapping.input == PAIR_CHANGES
     }
 
     async fn read_after(&mut self, round: &Round) -> Result<Vec<Portion>> {
@@ -119,10 +124,12 @@ impl<'a> Supply<'a> {
         let has_backlog = taken > most / 2 || taken > 0 && has_unfetched;
         self.next_poll = (!has_backlog).then_some(began + POLL_EVERY);
 
-        let (mut counts, mut portions, is_mixed) =
-            (counts.into_iter(), Vec::new(), self.feeds.len() > 1);
+        let used = self.feeds.iter().map(|it| it.source.used_partitions()).sum();
+        let (mut counts, mut portions, gives_pairs) =
+            (counts.into_iter(), Vec::new(), self.gives_pairs());
         for ((feed, before), spans) in self.feeds.iter_mut().zip(round.parts()).zip(spans) {
-            portions.push(feed.take(before, (spans, &mut counts), most, is_mixed).await?);
+            portions
+                .push(feed.take(before, (spans, &mut counts), (most, used), gives_pairs).await?);
         }
         Ok(portions)
     }
@@ -154,15 +161,18 @@ impl<'a> Supply<'a> {
             parts.push(part);
             all.push(sifted);
         }
-        let mut sifted = combine(all);
+        let mut sifted = combine(all, self.gives_pairs());
         sifted.polled = self.feeds.iter().map(|it| it.source.polled()).collect();
         Ok(Contents { parts, sifted })
     }
 }
 
 /// One batch, from the rows of each topic.
-fn combine(mut all: Vec<Sifted>) -> Sifted {
-    let mixed = (all.len() > 1).then(|| pairs::combine(all.iter().flat_map(|it| &it.pairs)));
+fn combine(mut all: Vec<Sifted>, gives_pairs: bool) -> Sifted {
+    let mixed = gives_pairs.then(|| match &all[..] {
+        [only] => pairs::combine_one(&only.pairs),
+        _ => pairs::combine(all.iter().flat_map(|it| &it.pairs)),
+    });
     let mut first = all.remove(0);
     first.rejects.extend(all.into_iter().flat_map(|it| it.rejects));
     if let Some((csv, keys)) = mixed {

@@ -55,6 +55,9 @@ pub const QUICKEST_DEBEZIUM_RESTART: Duration = Duration::from_millis(20);
 pub const QUICKEST_FAILOVER: Duration = Duration::from_secs(1);
 /// The threads of one Debezium snapshot give it times that are no further apart than this, before its first row's.
 pub const SNAPSHOT_THREADS_START_WITHIN: Duration = Duration::from_secs(2);
+/// A producer that a broker has turned away tries again within a second. So by this long after a snapshot's last row,
+/// a partition that could be reached all the while has had its rows too.
+pub const SNAPSHOT_ARRIVES_WITHIN: Duration = Duration::from_secs(4);
 /// How often a batch is offered to the epochs that a salvage has reopened.
 pub const OFFER_EVERY: Duration = Duration::from_millis(200);
 /// A `--start-at` that is further ahead of this machine's clock is a mistake, and would leave out live records.

@@ -3,30 +3,47 @@
 use std::hash::Hasher;
 
 use anyhow::{Context, Result, bail, ensure};
-use siphasher::sip128::{Hasher128, SipHasher13};
-use tidewater::rows::{OtherColumn, Vouched};
+use siphasher::sip::SipHasher13;
 
-use super::debezium;
+use super::key::{Key, KeyForm, key_of};
 use super::object::{Object, bare_key};
-use super::row::{RowReader, value_of};
-use super::stamp::{Stamp, hash_of};
+use super::row::RowReader;
+use super::stamp::{Stamp, Steps, hash_of};
+use super::table_name::TableName;
+use super::{debezium, soft_deletes};
 
 pub const NO_TABLE: &str = "it is neither a Debezium event nor a table's row under its key (if the topic is an outbox, or holds signed changes, give --no-keys)";
 /// The fields of `source` that tell one snapshot from another.
 const SNAPSHOT: [&str; 7] = ["txId", "lsn", "file", "pos", "scn", "commit_lsn", "change_lsn"];
 
-/// A hash of the values in a record's key.
-pub type Key = [u8; 16];
+/// The fields of `source` that tell apart the changes with one step.
+const WITHIN_STEP: [&str; 6] = ["row", "lsn", "scn", "ssn", "change_lsn", "event_serial_no"];
 
 pub struct Change {
     pub does: Does,
     pub origin: Origin,
-    /// A hash of what Debezium names a topic after. A flattened event has none.
-    pub table: Option<u64>,
-    /// When Debezium read it, by its own clock.
+    /// A flattened event has none.
+    pub table: Option<TableName>,
+    /// A hash of what names the Debezium that wrote it, and the database if that has a log of its own.
+    pub writer: u64,
+    pub identity: Identity,
+    /// When Debezium read it, by its own clock, in milliseconds and as finely as it says.
     pub read_at: i64,
+    pub read_at_ns: i64,
     /// The names in its key, if that has any.
     pub key_fields: Option<String>,
+    pub key_form: Option<KeyForm>,
+    /// Its key, if Debezium has several spellings for that.
+    pub true_key: Option<Key>,
+}
+
+/// Hashes that a change shares with its repeat.
+#[derive(Clone, Copy, Default)]
+pub struct Identity {
+    /// Of its key, and where it lies in its step. Under a GTID, of its rows too.
+    pub place: u64,
+    /// Of those, and its rows.
+    pub contents: u64,
 }
 
 pub enum Does {
@@ -60,6 +77,26 @@ pub struct Reading {
     pub is_last: bool,
 }
 
+impl Identity {
+    /// The hash of a `chain` of changes, with this one at its end.
+    pub fn after(self, chain: u64) -> u64 {
+        SipHasher13::new_with_keys(chain, 0).hash(&self.contents.to_le_bytes())
+    }
+
+    fn of(event: &Object, source: &Object, key: &Key, stamp: &Stamp) -> Self {
+        let mut hasher = SipHasher13::new_with_keys(hash_of(source, &WITHIN_STEP, ""), 0);
+        hasher.write(key);
+        let json = |name| event.json(name).ok().flatten().unwrap_or_default().as_bytes();
+        hasher.write(json("op"));
+        let place = hasher.finish();
+        for side in ["before", "after"] {
+            hasher.write(json(side));
+        }
+        let contents = hasher.finish();
+        Self { place: if stamp.steps == Steps::OfOneServer { contents } else { place }, contents }
+    }
+}
+
 impl Change {
     pub(super) fn tombstone(key: &[u8]) -> Result<Self> {
         Ok(Self::unplaced(Does::Tombstone(key_of(key)?)))
@@ -71,25 +108,54 @@ impl Change {
     }
 
     fn unplaced(does: Does) -> Self {
-        Self { does, origin: Origin::Unplaced, table: None, read_at: 0, key_fields: None }
+        let (table, key_fields, key_form, true_key) = Default::default();
+        let (writer, identity, read_at, read_at_ns) = Default::default();
+        let origin = Origin::Unplaced;
+        Self {
+            does,
+            origin,
+            table,
+            writer,
+            identity,
+            read_at,
+            read_at_ns,
+            key_fields,
+            key_form,
+            true_key,
+        }
     }
 
     /// Comes with an error if its new row cannot be read. It then only takes back the old one.
     pub(super) fn of_event(event: &Object, reader: &mut RowReader) -> Result<(Self, Result<()>)> {
         let (op, key) = (event.field("op")?, reader.columns.key);
+        let source = event.json("source")?.filter(|it| *it != "null");
+        let source = source.map(serde_json::from_str::<Object>).transpose()?;
+        let connector = source.as_ref().and_then(|it| it.field("connector").ok());
+        let number = |name| anyhow::Ok(event.text(name)?.and_then(|it| it.parse::<i64>().ok()));
+        let read_at = number("ts_ms")?.unwrap_or(0);
         let (does, read) = match &*op {
             "c" | "r" | "u" => {
                 let after = event.text("after")?.context("it has no `after`")?;
-                set(key_of(key)?, &serde_json::from_str(&after)?, reader)
+                let after = serde_json::from_str(&after)?;
+                if op == "u" {
+                    debezium::refuse_unlogged_id(event, &after, connector.as_deref(), reader)?;
+                }
+                set(key_of(key)?, &after, (connector.as_deref(), read_at), reader)
             }
             "d" => (Does::Delete(key_of(key)?), Ok(())),
             "t" => (Does::Truncate, Ok(())),
             other => bail!("it is a Debezium event whose `op`, {other:?}, is unknown"),
         };
-        let mut change = Self::unplaced(does);
-        change.read_at = event.text("ts_ms")?.and_then(|it| it.parse().ok()).unwrap_or(0);
-        if let Some(source) = event.json("source")?.filter(|it| *it != "null") {
-            change.note_source(&serde_json::from_str(source)?, op == "r")?;
+        let finely = number("ts_ns").ok().flatten().filter(|it| it / 1_000_000 == read_at);
+        let read_at_ns = finely.unwrap_or(read_at.saturating_mul(1_000_000));
+        let mut change = Self { read_at, read_at_ns, ..Self::unplaced(does) };
+        if let Some(source) = &source {
+            change.note_source(source, op == "r")?;
+            if let (Origin::Log(stamp), Does::Link(key, _) | Does::Delete(key)) =
+                (&change.origin, &change.does)
+            {
+                change.identity = Identity::of(event, source, key, stamp);
+            }
         }
         Ok((change, read))
     }
@@ -105,16 +171,19 @@ impl Change {
         );
         let (does, read) = match marks.iter().flatten().any(|it| it == "d" || it == "true") {
             true => (Does::Delete(key_of(key)?), Ok(())),
-            false => set(key_of(key)?, row, reader),
+            false => set(key_of(key)?, row, (None, 0), reader),
         };
         Ok((Self::unplaced(does), read))
     }
 
     fn note_source(&mut self, source: &Object, is_reading: bool) -> Result<()> {
-        let is_postgres = source.text("connector")?.is_some_and(|it| it == "postgresql");
-        let database = source.text("db")?.filter(|_| !is_postgres).unwrap_or_default();
-        let table = hash_of(source, &["name", "schema", "table", "collection"], &database);
-        self.table = Some(table);
+        let name = TableName::of(source, matches!(self.does, Does::Truncate))?;
+        let table = name.hash;
+        self.table = Some(name);
+        let is_one_log = source.has("pos") || source.has("lsn");
+        let names =
+            if is_one_log { &["connector", "name"][..] } else { &["connector", "name", "db"] };
+        self.writer = hash_of(source, names, "");
         let part = source.text("snapshot")?.unwrap_or_default();
         self.origin = match Stamp::of(source) {
             _ if is_reading && part == "incremental" => Origin::Incremental,
@@ -135,26 +204,35 @@ impl Change {
     }
 }
 
-/// What it does to put this `row` under a `key`.
-fn set(key: Key, row: &Object, reader: &mut RowReader) -> (Does, Result<()>) {
-    match cells_of(row, reader) {
+/// What it does to put this `row` under a `key`. Its event may show Debezium's connector, and when that read it.
+fn set(
+    key: Key,
+    row: &Object,
+    event: (Option<&str>, i64),
+    reader: &mut RowReader,
+) -> (Does, Result<()>) {
+    match cells_of(row, event, reader) {
         Ok(Some(cells)) => (Does::Link(key, cells), Ok(())),
         other => (Does::Delete(key), other.map(drop)),
     }
 }
 
 /// `None` if the row links nothing.
-fn cells_of(row: &Object, reader: &mut RowReader) -> Result<Option<Vec<u8>>> {
+fn cells_of(
+    row: &Object,
+    (connector, read_at): (Option<&str>, i64),
+    reader: &mut RowReader,
+) -> Result<Option<Vec<u8>>> {
     let has_delta = reader.columns.delta.is_some();
     ensure!(
         !(has_delta && row.has("delta")),
         "its table has a column `delta`, and so holds signed changes (give --no-keys)"
     );
-    let mark = reader.dialect.hints.soft_deletes.as_deref();
-    if mark.map_or(Ok(false), |it| has_mark(row, it))? || reader.has_null_id(row) {
+    if soft_deletes::is_deleted(row, read_at, reader)? || reader.has_null_id(row) {
         return Ok(None);
     }
     debezium::refuse_base64(row, reader)?;
+    reader.refuse_wrapped(row, connector)?;
     let pushed = reader.push(row, &reader.fields(row, true)?);
     pushed.map_err(|why| match why.to_string().contains("--ignore") {
         true => why.context("give --soft-deletes if the table keeps its deleted rows"),
@@ -166,34 +244,4 @@ fn cells_of(row: &Object, reader: &mut RowReader) -> Result<Option<Vec<u8>>> {
         cells.remove(cells.len() - 2);
     }
     Ok(Some(cells))
-}
-
-/// Whether a `row` is deleted by this `mark`, which is written `FIELD` or `FIELD=VALUE`.
-fn has_mark(row: &Object, mark: &str) -> Result<bool> {
-    let (name, value) = mark.split_once('=').map_or((mark, None), |it| (it.0, Some(it.1)));
-    let json = row.json(name)?.with_context(|| format!("it has no `{name}` for --soft-deletes"))?;
-    if value.is_some() {
-        return Ok(row.text(name)?.as_deref() == value);
-    }
-    // A name such as `is_active` says which way round its values are.
-    let column = |name| OtherColumn::new(name, &Vouched::default());
-    let column = column(name).filter(OtherColumn::has_telling_name).or_else(|| column("deleted"));
-    Ok(column.is_some_and(|it| it.judge(value_of(json)).is_err()))
-}
-
-/// The names of its fields are left out, so that a column can be renamed.
-fn key_of(key: &[u8]) -> Result<Key> {
-    let key = bare_key(key).context(
-        "it has no key, or one of over 2 KiB (give the table a primary key, or give --no-keys; if its key was just renamed, set such records aside, and take a snapshot)",
-    )?;
-    let mut hasher = SipHasher13::new();
-    let mut add = |part: &[u8]| {
-        hasher.write(part);
-        hasher.write_u8(0xff);
-    };
-    match serde_json::from_slice::<Object>(key).ok().filter(|it| it.fields().next().is_some()) {
-        Some(object) => object.fields().for_each(|it| add(it.1.as_bytes())),
-        None => add(key),
-    }
-    Ok(hasher.finish128().as_bytes())
 }

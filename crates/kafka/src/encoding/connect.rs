@@ -31,6 +31,8 @@ pub const TIMES: [(&str, &str, Unit); 6] = [
 pub struct Types {
     /// The unit of each field that is a time.
     units: Vec<Option<Unit>>,
+    /// The name of each field of the row that has a logical type, and of that type, with any scale.
+    logical: Vec<(String, String)>,
     /// The name and the default of each field that has one, and whether it may be null.
     defaults: Vec<(String, String, bool)>,
     /// The names of the fields whose bytes are written in Base64.
@@ -80,6 +82,9 @@ impl Types {
         let is_flattened = name.is_some_and(|it| it.ends_with(".Value"));
         let mut types = Self { is_flattened, ..Self::default() };
         types.note_fields(schema);
+        let row = field(schema, "after").filter(|it| it["fields"].is_array()).unwrap_or(schema);
+        types.logical =
+            row["fields"].as_array().into_iter().flatten().filter_map(logical).collect();
         types
     }
 
@@ -114,6 +119,17 @@ impl Types {
         self.defaults.iter().any(|it| it.2 && it.0.eq_ignore_ascii_case(name) && it.1 == value)
     }
 
+    /// The logical type of the field with this `name`, as Connect or Avro calls it.
+    pub fn logical(&self, name: &str) -> Option<&str> {
+        self.logical.iter().find(|it| it.0.eq_ignore_ascii_case(name)).map(|it| &*it.1)
+    }
+
+    /// The `value` of the field with this `name` in RFC 3339, if it is a time.
+    pub fn time_named(&self, name: &str, value: &str) -> Option<String> {
+        let kind = self.logical(name)?;
+        Some(TIMES.iter().find(|it| it.0 == kind)?.2.time(value.parse().ok()?))
+    }
+
     pub fn is_binary(&self, name: &str) -> bool {
         self.binary.iter().any(|it| it.eq_ignore_ascii_case(name))
     }
@@ -131,6 +147,22 @@ impl Types {
     pub fn time(&self, place: usize, value: &str) -> Option<String> {
         Some((*self.units.get(place)?)?.time(value.parse().ok()?))
     }
+}
+
+/// A field's name and logical type, in a schema of Connect's or of Avro's.
+fn logical(field: &Value) -> Option<(String, String)> {
+    let (name, kind, scale) = match field["field"].as_str() {
+        Some(name) => (name, field["name"].as_str()?, &field["parameters"]["scale"]),
+        None => {
+            let kinds =
+                field["type"].as_array().map_or(std::slice::from_ref(&field["type"]), |it| it);
+            let kind = kinds.iter().find(|it| it.is_object())?;
+            let name = kind["connect.name"].as_str().or(kind["logicalType"].as_str())?;
+            (field["name"].as_str()?, name, &kind["scale"])
+        }
+    };
+    let scale = scale.as_str().map(String::from).or(scale.as_u64().map(|it| it.to_string()));
+    Some((name.into(), format!("{kind}{}", scale.unwrap_or_default())))
 }
 
 fn field<'a>(schema: &'a Value, name: &str) -> Option<&'a Value> {

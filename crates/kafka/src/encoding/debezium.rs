@@ -21,6 +21,9 @@ pub const DOUBTFUL_OLD_ROW: Unreadable = Unreadable(
 const OMITTED_ID: Unreadable = Unreadable(
     "an update whose old row lacks an id, as SQL Server's does for an unchanged varchar(max) (give --move-to-keys, or --whole-old-rows if no id has that type)",
 );
+const UNLOGGED_ID: Unreadable = Unreadable(
+    "an update whose id is null before and after, as Oracle's is if it logs only changed columns (add supplemental log data for all columns, and give --whole-old-rows if that was set before this event)",
+);
 const MAY_HAVE_MOVED: Unreadable = Unreadable(
     "a Debezium update that may have moved a sighting, since its old pair is not shown (give --move-to-keys, or set REPLICA IDENTITY FULL, and give --whole-old-rows if no earlier update has moved one)",
 );
@@ -55,6 +58,7 @@ pub fn read(event: &Object, connector: Option<&str>, reader: &mut RowReader) -> 
     let (before, after) = (before.transpose()?, after.transpose()?);
     if connector.is_some() {
         before.iter().chain(&after).try_for_each(|it| refuse_base64(it, reader))?;
+        after.iter().try_for_each(|it| reader.refuse_wrapped(it, connector))?;
     }
     let add = |reader: &mut RowReader| match after.as_ref().context("it has no `after`")? {
         row if reader.has_null_id(row) => Ok(()),
@@ -129,6 +133,22 @@ fn refuse_move<'a>(before: &Object<'a>, after: &Object<'a>, reader: &RowReader) 
             "a Debezium update that moves a row to another key or pair, for an input that cannot take a row back"
         )
     );
+    Ok(())
+}
+
+/// Oracle can log only the columns that an update has changed, and Debezium then gives null for the rest.
+pub fn refuse_unlogged_id(
+    update: &Object,
+    after: &Object,
+    connector: Option<&str>,
+    reader: &RowReader,
+) -> Result<()> {
+    let needs_proof = reader.dialect.is_typed() && !reader.dialect.hints.whole_old_rows;
+    if needs_proof && connector == Some("oracle") && reader.has_null_id(after) {
+        let before = update.text("before")?;
+        let before = before.as_deref().map(serde_json::from_str::<Object>).transpose()?;
+        ensure!(before.is_some_and(|it| !reader.has_null_id(&it)), UNLOGGED_ID);
+    }
     Ok(())
 }
 

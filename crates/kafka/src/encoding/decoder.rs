@@ -6,9 +6,10 @@ use std::sync::Arc;
 use anyhow::{Context, Result, bail, ensure};
 
 use super::avro::Avro;
-use super::change::{Change, NO_TABLE};
+use super::change::{Change, Does, NO_TABLE};
 use super::connect::Types;
 use super::event::Event;
+use super::key::{KeyReader, Row};
 use super::object::{Object, bare_key};
 use super::old_row::Columns;
 use super::row::RowReader;
@@ -43,6 +44,7 @@ pub struct Decoder<'a, 'e> {
     schemas: &'a Schemas,
     /// The schema in the last envelope, which the next is likely to repeat.
     envelope: (String, Arc<Types>),
+    keys: KeyReader,
     dialect: Dialect<'a>,
     /// Whether the next record has Debezium's header.
     pub is_from_debezium: bool,
@@ -103,6 +105,7 @@ impl<'a> Decoder<'a, '_> {
             names,
             schemas,
             envelope: Default::default(),
+            keys: KeyReader::default(),
             dialect,
             is_from_debezium: false,
             event: None,
@@ -145,7 +148,14 @@ impl<'a> Decoder<'a, '_> {
             return self.read_object(&object, outer);
         }
         if self.is_keyed && text.is_empty() {
-            self.change = Some(Change::tombstone(outer.key)?);
+            let mut change = Change::tombstone(outer.key)?;
+            // It may only echo a delete, which has been judged.
+            if self.dialect.is_typed()
+                && let Ok(key) = self.keys.read(outer.key, self.avro_of(outer.key), None)
+            {
+                (change.key_form, change.true_key) = key;
+            }
+            self.change = Some(change);
             return Ok(());
         }
         ensure!(!text.is_empty(), LeftOut::Tombstone);
@@ -160,6 +170,14 @@ impl<'a> Decoder<'a, '_> {
         }
         ensure!(!text.starts_with('['), "it is a JSON array, and a record holds one object");
         self.read_csv(line)
+    }
+
+    /// The schema of a `key` in Avro.
+    fn avro_of(&self, key: &[u8]) -> Option<&'a Avro> {
+        match &**self.schemas.get(&schema_id(key)?)? {
+            Schema::Avro(avro) => Some(avro),
+            _ => None,
+        }
     }
 
     fn read_csv(&mut self, line: &str) -> Result<()> {
@@ -218,7 +236,14 @@ impl<'a> Decoder<'a, '_> {
         if self.is_keyed {
             let of = if is_event { Change::of_event } else { Change::of_flattened };
             let (change, read) = of(object, &mut reader)?;
-            self.change = Some(Change { key_fields: fields_of_key(key, self.schemas)?, ..change });
+            let mut change = Change { key_fields: fields_of_key(key, self.schemas)?, ..change };
+            if self.dialect.is_typed() && !matches!(change.does, Does::Truncate) {
+                let columns = Columns { names, delta, types, key };
+                let row = Row { record: object, is_event, columns, hints: self.dialect.hints };
+                (change.key_form, change.true_key) =
+                    self.keys.read(key, self.avro_of(key), Some(row))?;
+            }
+            self.change = Some(change);
             return read;
         }
         if !is_event {

@@ -62,7 +62,7 @@ impl Columns<'_> {
         key.is_some_and(|it| it.has(&self.names[place]))
     }
 
-    fn is_filler(&self, name: &str, value: &str) -> bool {
+    pub fn is_filler(&self, name: &str, value: &str) -> bool {
         ZEROS.contains(&value.trim())
             || value.starts_with("1970-01-01T00:00:00")
             || self.types.is_default(name, value)

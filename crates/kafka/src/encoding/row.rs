@@ -37,6 +37,22 @@ impl RowReader<'_, '_> {
         }
     }
 
+    /// Fails if Debezium's `connector` may have wrapped an id of this `row`. A job with text ids would take that as it is.
+    pub fn refuse_wrapped(&self, row: &Object, connector: Option<&str>) -> Result<()> {
+        let Hints { unsigned_ids, signed_ids, .. } = self.dialect.hints;
+        let may_wrap = connector.is_none_or(|it| ["mysql", "mariadb"].contains(&it));
+        let is_negative = |it: usize| {
+            row.json(&self.columns.names[it]).is_ok_and(|it| it.and_then(wrapped).is_some())
+        };
+        ensure!(
+            !(self.dialect.is_typed() && may_wrap && self.ids().any(is_negative))
+                || *unsigned_ids
+                || *signed_ids,
+            "it has a negative id (give --unsigned-ids if Debezium wrote that for MySQL's BIGINT UNSIGNED, and otherwise --signed-ids)"
+        );
+        Ok(())
+    }
+
     /// Whether a table's `row` has NULL for an id, and so is about nobody.
     pub fn has_null_id(&self, row: &Object) -> bool {
         let names = self.columns.names;

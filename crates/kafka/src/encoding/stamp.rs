@@ -10,16 +10,34 @@ use super::object::Object;
 pub struct Stamp {
     /// Places can be compared only within one log.
     pub log: u64,
-    /// It does not fall from one change of a row to the next, and a repeat has the same.
+    /// Where it was logged. Transactions overlap, so that need not be the order of one row's changes.
     pub place: u128,
-    /// How far the log had got when it committed, as far as the event shows. Transactions can overlap, so that
-    /// their places do not rise.
+    /// It does not fall from one transaction to the next.
+    pub commit: u128,
+    /// The greater of those two.
     pub reach: u128,
-    /// When it committed, by the database's clock.
+    /// Tells apart the transactions with one `commit`. Without GTIDs, each of MySQL's events counts as one.
+    pub transaction: u64,
+    /// Where it lies within its transaction.
+    pub step: u128,
+    pub steps: Steps,
+    /// When it committed or began, by the database's clock.
     pub time: i64,
-    /// If a whole transaction has that `place`, which is then odd, where this change lies in one server's files.
-    pub offset: Option<u128>,
+    /// Whether two changes can have the same `source`, key and rows.
+    pub is_of_mysql: bool,
 }
+
+/// What the steps of a transaction show of its order.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Steps {
+    Rise,
+    /// They rise, but are offsets in the files of one of the servers that share a GTID.
+    OfOneServer,
+    MayFall,
+}
+
+/// The bits of a step that lie below the number of its file.
+const FILE_BITS: u32 = 40;
 
 impl Stamp {
     /// `None` for a database whose log is not known.
@@ -34,34 +52,46 @@ impl Stamp {
         };
         let (gtid, file) = (text("gtid"), text("file"));
         let (name, files) = numbered(file.as_deref(), ['.'; 2]).unwrap_or_default();
-        let in_files = number("pos").map(|it| (files << 40).saturating_add(it));
+        let in_files = number("pos").map(|it| (files << FILE_BITS).saturating_add(it));
         let gtid = numbered(gtid.as_deref(), [':', '-']);
-        let (origin, place, committed) = if let Some((origin, count)) = gtid {
-            // Each MySQL server has files of its own, but all agree on this. Its repeats stand just below.
-            (origin, 2 * count + 1, None)
+        let (origin, place, commit, (step, steps)) = if let Some((origin, count)) = gtid {
+            // Each MySQL server has files of its own, but all agree on this. Format 6 used the even places.
+            (origin, 2 * count + 1, None, (in_files.unwrap_or(0), Steps::OfOneServer))
         } else if let Some(place) = in_files {
-            (name, place, None)
+            (name, place, None, (0, Steps::Rise))
         } else if let Some(place) = number("lsn") {
-            // PostgreSQL's begins with the place of the commit before.
-            let sequence = text("sequence");
-            (
-                "",
-                place,
-                sequence.and_then(|it| it.split(',').next()?.trim_matches(['[', '"']).parse().ok()),
-            )
+            // PostgreSQL's begins with the place of the commit before, if Debezium has seen one.
+            let before = |it: &str| it.split(',').next()?.trim_matches(['[', '"']).parse().ok();
+            ("", place, text("sequence").map(|it| before(&it).unwrap_or(0)), (place, Steps::Rise))
         } else if let Some(place) = number("scn") {
-            ("", place, number("commit_scn"))
+            ("", place, number("commit_scn"), (place, Steps::MayFall))
         } else {
-            let committed = groups("commit_lsn");
-            ("", groups("change_lsn").or(committed)?, committed)
+            let commit = groups("commit_lsn");
+            let place = groups("change_lsn").or(commit)?;
+            let step = number("command_id").map_or((place, Steps::MayFall), |it| (it, Steps::Rise));
+            ("", place, commit, step)
+        };
+        let commit = commit.unwrap_or(place);
+        let transaction = match text("txId") {
+            Some(id) => SipHasher13::new().hash(id.as_bytes()),
+            None => SipHasher13::new().hash(&commit.to_le_bytes()),
         };
         Some(Self {
             log: hash_of(source, &["connector", "name", "server_id"], origin),
             place,
-            reach: committed.unwrap_or(0).max(place),
+            commit,
+            reach: commit.max(place),
+            transaction,
+            step,
+            steps,
             time: text("ts_ms").and_then(|it| it.parse().ok()).unwrap_or(0),
-            offset: gtid.map(|_| in_files.unwrap_or(0)),
+            is_of_mysql: in_files.is_some() || gtid.is_some(),
         })
+    }
+
+    /// Whether its step and the `other` are in files with one number. No transaction spans two files.
+    pub fn is_in_file_of(&self, other: u128) -> bool {
+        self.step >> FILE_BITS == other >> FILE_BITS
     }
 }
 

@@ -110,7 +110,7 @@ pub fn change_of(key: &str, value: &str) -> (Option<Change>, Result<()>) {
     change_with(&NO_HINTS, key, value)
 }
 
-fn change_with(hints: &Hints, key: &str, value: &str) -> (Option<Change>, Result<()>) {
+pub fn change_with(hints: &Hints, key: &str, value: &str) -> (Option<Change>, Result<()>) {
     let (names, schemas) = (["from", "to", "delta"].map(String::from), Schemas::default());
     let dialect = today(hints);
     let mut decoder = Decoder::new(Rows::new(input("links"), dialect), &names, &schemas, dialect);

@@ -1,4 +1,4 @@
-//! Gives each change of a table a version, such that the greatest of each key is its row in the database.
+//! The versions of format 6, which came from the database's positions and times.
 //!
 //! A version is a *position*, and then a count of the changes so far. A change stands at its place in the database's
 //! log. Its repeat stands there again, below whatever has followed it, so it brings nothing back.
@@ -11,20 +11,16 @@
 //! In doubt a change counts as new, and then so do all that follow it. That can show an old row until Debezium has
 //! finished repeating. The other mistake would last.
 
-mod position;
-mod snapshots;
-#[cfg(test)]
-mod tests;
-mod transaction;
-
 use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use self::position::{COUNT_BITS, Position, remember};
-use self::snapshots::Snapshots;
-use self::transaction::Transaction;
+use super::transaction::Transaction;
 use crate::advice::START_AFRESH;
-use crate::encoding::{Origin, Reading, Stamp};
+use crate::encoding::{Origin, Reading, Stamp, Steps};
+use crate::mirror::position::{COUNT_BITS, Position, remember};
+use crate::mirror::ruler::Point;
+use crate::mirror::snapshots::Snapshots;
+use crate::mirror::stream::Stream;
 
 /// The cluster forgets a deleted key after at most twice this many changes.
 const HORIZON_EVERY: u64 = 1_000_000;
@@ -140,10 +136,11 @@ impl Versions {
         let (place, reach) = (base.plus(stamp.place), Reach(base.plus(stamp.reach), stamp.time));
         let lane = &mut self.lanes[partition];
         // A transaction that another has followed is over.
-        let is_repeat = stamp.offset.is_some_and(|offset| {
-            place < lane.reach.0
-                || Transaction::has_passed(&mut lane.transaction, place, offset, read_at)
-        });
+        let is_repeat =
+            (stamp.steps == Steps::OfOneServer).then_some(stamp.step).is_some_and(|offset| {
+                place < lane.reach.0
+                    || Transaction::has_passed(&mut lane.transaction, place, offset, read_at)
+            });
         let place = Position(place.0 - u128::from(is_repeat));
         (lane.reach, lane.read_at) = (lane.reach.with(reach), lane.read_at.max(read_at));
         self.top = self.top.max(reach.0);
@@ -206,6 +203,31 @@ impl Versions {
             lane.lift(self.top, lane.reach);
         }
         self.top
+    }
+
+    pub fn is_used(&self) -> bool {
+        self.count > 0
+    }
+
+    /// Where the last truncation lay in its log, if that is still known.
+    pub fn truncation(&self) -> Option<Point> {
+        let (era, place) = self.place_of(self.truncation.0)?;
+        Some(Point { log: era.log, commit: Position(0), place, time: era.reach.1, read_at: 0 })
+    }
+
+    fn place_of(&self, position: Position) -> Option<(&Era, Position)> {
+        let era = self.eras.iter().rfind(|it| it.base <= position)?;
+        Some((era, Position(position.0 - era.base.0))).filter(|it| it.1 <= era.reach.0)
+    }
+}
+
+impl From<Versions> for Stream {
+    fn from(old: Versions) -> Self {
+        let reached = old.lanes.iter().map(|Lane { reach: Reach(position, time), .. }| {
+            let (era, place) = old.place_of(*position)?;
+            Some(Point { log: era.log, commit: place, place, time: *time, read_at: -1 })
+        });
+        Self::inherited((old.top, old.count), reached, old.snapshots.clone())
     }
 }
 

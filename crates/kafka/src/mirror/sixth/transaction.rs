@@ -5,7 +5,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::position::Position;
+use crate::mirror::position::Position;
 use crate::timings::QUICKEST_FAILOVER;
 
 /// What a partition has had of its latest transaction, in one server's files.

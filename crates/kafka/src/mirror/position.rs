@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 /// The low bits of a version, which hold the count.
 pub const COUNT_BITS: u32 = 44;
-/// How many eras are remembered, and how many snapshots.
+/// How many logs are remembered, and how many snapshots.
 const REMEMBERED: usize = 32;
 
 /// JSON holds it as text, since it can exceed 64 bits.
@@ -15,6 +15,11 @@ pub struct Position(pub u128);
 impl Position {
     pub fn plus(self, places: u128) -> Self {
         Self(self.0.saturating_add(places))
+    }
+
+    /// Where a `version` stands.
+    pub fn of(version: u128) -> Self {
+        Self(version >> COUNT_BITS)
     }
 
     /// The lowest that stands here.

@@ -73,6 +73,10 @@ impl Snapshots {
         floor
     }
 
+    pub fn forget_ended(&mut self, row: Reading) {
+        self.0.retain(|it| !it.has(row) || it.floor.is_none());
+    }
+
     /// Those of a `table` whose snapshot has not been seen to end.
     fn open(&mut self, table: u64) -> impl Iterator<Item = &mut Run> {
         self.0.iter_mut().filter(move |it| it.table == table && it.floor.is_none())

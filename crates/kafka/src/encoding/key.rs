@@ -1,0 +1,242 @@
+//! A record's key, as the identity of a table's row: one row must have one key, and no other row may have that.
+
+use std::borrow::Cow;
+use std::fmt;
+use std::hash::Hasher;
+use std::sync::LazyLock;
+
+use anyhow::{Context, Result, bail, ensure};
+use regex_lite::{Captures, Regex};
+use serde::{Deserialize, Serialize};
+use siphasher::sip128::{Hasher128, SipHasher13};
+
+use super::avro::Avro;
+use super::connect::Types;
+use super::object::{Object, bare_key};
+use super::old_row::Columns;
+use crate::faults::Unreadable;
+use crate::mapping::Hints;
+
+const UNWRITTEN: Unreadable = Unreadable(
+    "a row whose key lacks its bytes, which Connect's StringConverter does not write, so that all rows have one key (change Debezium's key.converter, with a new topic)",
+);
+const UNLOGGED: Unreadable = Unreadable(
+    "a delete whose key may be made up, as it is under REPLICA IDENTITY USING INDEX (set REPLICA IDENTITY DEFAULT, set such records aside, and take a snapshot; or give --whole-old-rows if the table has REPLICA IDENTITY FULL)",
+);
+/// What a field's type is written as until it has had a value.
+const UNKNOWN: &str = "?";
+
+/// A hash of the values in a record's key.
+pub type Key = [u8; 16];
+
+/// The names of a key's fields, and their types. Under another form, the same row has another key.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct KeyForm(String, String);
+
+/// The record that a key came with.
+pub struct Row<'a, 'o> {
+    pub record: &'a Object<'o>,
+    pub is_event: bool,
+    pub columns: Columns<'a>,
+    pub hints: &'a Hints,
+}
+
+/// Holds the schema of the last key, which the next is likely to repeat.
+#[derive(Default)]
+pub struct KeyReader(String, Types);
+
+impl KeyForm {
+    pub fn untyped(names: String) -> Self {
+        let types = vec![UNKNOWN; names.split(',').count()].join(",");
+        Self(names, types)
+    }
+
+    pub fn names(&self) -> &str {
+        &self.0
+    }
+
+    pub fn admits(&self, other: &Self) -> bool {
+        self == other
+            || self.0 == other.0
+                && self.pairs(other).all(|(a, b)| a == b || a == UNKNOWN || b == UNKNOWN)
+    }
+
+    /// Takes the types that it lacks from an `other`, which it admits.
+    pub fn learn(&mut self, other: &Self) {
+        if self.1.contains(UNKNOWN) {
+            self.1 =
+                Vec::from_iter(self.pairs(other).map(|(a, b)| if a == UNKNOWN { b } else { a }))
+                    .join(",");
+        }
+    }
+
+    fn pairs<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = (&'a str, &'a str)> {
+        self.1.split(',').zip(other.1.split(','))
+    }
+}
+
+impl fmt::Display for KeyForm {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let fields =
+            self.0.split(',').zip(self.1.split(',')).map(|(name, kind)| format!("{name}:{kind}"));
+        f.write_str(&Vec::from_iter(fields).join(","))
+    }
+}
+
+impl KeyReader {
+    /// The form of a `key`, which may be in `avro`, and its hash if it has several spellings. Fails unless it names its `row`.
+    pub fn read(
+        &mut self,
+        key: &[u8],
+        avro: Option<&Avro>,
+        row: Option<Row>,
+    ) -> Result<(Option<KeyForm>, Option<Key>)> {
+        let (text, types, encoding) = match avro {
+            Some(avro) => (Cow::from(avro.to_text(&key[5..])?), &avro.types, "avro-"),
+            None => {
+                (String::from_utf8_lossy(bare_key(key).unwrap_or_default()), self.types_of(key), "")
+            }
+        };
+        let object = serde_json::from_str::<Object>(&text).ok();
+        let fields = match (&object, text.strip_prefix("Struct{")) {
+            (Some(object), _) => Vec::from_iter(object.fields()),
+            (_, Some(fields)) => {
+                ensure!(!fields.contains("=java.nio.") && !fields.contains("=[B@"), UNWRITTEN);
+                let fields = fields.strip_suffix('}').unwrap_or(fields).split(',');
+                fields.filter_map(|it| it.split_once('=')).collect()
+            }
+            // A single value has no name, and as a bare string no type.
+            _ => Vec::new(),
+        };
+        let is_struct = text.starts_with("Struct{");
+        if let Some(row) = row {
+            row.vouch_for(&fields, is_struct.then_some(&text))?;
+        }
+        let mut form = KeyForm(String::new(), String::new());
+        for (place, &(name, json)) in fields.iter().enumerate() {
+            let (comma, logical) = (if place > 0 { "," } else { "" }, types.logical(name));
+            let kind = match logical.and_then(|it| it.rsplit('.').next()) {
+                _ if is_struct => "struct",
+                Some(logical) => logical,
+                None => kind_of(json),
+            };
+            form.0.extend([comma, name]);
+            form.1.extend([comma, if kind == UNKNOWN { "" } else { encoding }, kind]);
+        }
+        let form = (!fields.is_empty()).then_some(form);
+        let may_be_time =
+            !types.is_known || form.as_ref().is_some_and(|it| it.1.contains("ZonedTimestamp"));
+        let respelt = with_shortest_times(&text).filter(|_| may_be_time);
+        Ok((form, respelt.map(|it| key_of(it.as_bytes())).transpose()?))
+    }
+
+    fn types_of(&mut self, key: &[u8]) -> &Types {
+        let envelope = serde_json::from_slice::<Object>(key).ok().filter(|it| it.has("payload"));
+        let schema = envelope.and_then(|it| it.json("schema").ok()?).unwrap_or_default();
+        if schema != self.0 {
+            *self = Self(
+                schema.into(),
+                Types::in_schema(&serde_json::from_str(schema).unwrap_or_default()),
+            );
+        }
+        &self.1
+    }
+}
+
+impl Row<'_, '_> {
+    /// Fails unless these `fields` of a key are its own. They may be out of the text of a `Struct{…}`.
+    fn vouch_for(&self, fields: &[(&str, &str)], of_struct: Option<&str>) -> Result<()> {
+        let is_delete = self.is_event && self.record.field("op")? == "d";
+        let side = if is_delete { "before" } else { "after" };
+        let Some(text) = self.record.text(side)?.filter(|_| self.is_event) else { return Ok(()) };
+        let Ok(row) = serde_json::from_str::<Object>(&text) else { return Ok(()) };
+        if is_delete {
+            return self.refuse_unlogged(fields, &row);
+        }
+        for &(name, value) in
+            fields.iter().filter(|it| !self.hints.ignore.iter().any(|word| word == it.0))
+        {
+            let (Some(json), Some(own)) = (row.json(name)?, row.text(name)?) else { continue };
+            let is_same = match of_struct {
+                // Java prints a decimal as a number, which JSON has in Base64.
+                Some(key) => {
+                    key.contains(&format!("{name}={own}"))
+                        || value.parse::<f64>().is_ok() && json.starts_with(['"', '{'])
+                }
+                // Two converters can write one value as different kinds.
+                None => {
+                    value == json
+                        || kind_of(value) != kind_of(json)
+                        || value.parse::<f64>().is_ok_and(|_| value.contains(['.', 'e', 'E']))
+                        || kind_of(json) == "object"
+                }
+            };
+            if !is_same {
+                bail!(
+                    "its key has `{value}` for `{name}`, and its row has `{own}`, so the key may not tell its row from others (change Debezium's key.converter or its transforms, with a new topic, or if the row's value is masked, give --ignore {name})"
+                );
+            }
+        }
+        Ok(())
+    }
+
+    /// PostgreSQL logs only the columns of a table's replica identity, and Debezium fills in the rest, even in the key.
+    fn refuse_unlogged(&self, fields: &[(&str, &str)], old: &Object) -> Result<()> {
+        let is_filler = |&(name, json): &(&str, &str)| {
+            json == "null" || self.columns.is_filler(name, json.trim_matches('"'))
+        };
+        if self.hints.whole_old_rows || !fields.iter().any(is_filler) {
+            return Ok(());
+        }
+        let source =
+            self.record.json("source")?.and_then(|it| serde_json::from_str::<Object>(it).ok());
+        let is_postgres =
+            source.is_some_and(|it| it.field("connector").is_ok_and(|it| it == "postgresql"));
+        let mut others = old.fields().filter(|it| fields.iter().all(|key| key.0 != it.0));
+        ensure!(
+            !is_postgres
+                || others.all(|it| is_filler(&it) || ["[]", "{}", "0.0", "\"{}\""].contains(&it.1)),
+            UNLOGGED
+        );
+        Ok(())
+    }
+}
+
+fn kind_of(json: &str) -> &'static str {
+    match json.as_bytes().first() {
+        Some(b'"') => "text",
+        Some(b'{' | b'[') => "object",
+        Some(b't' | b'f') => "boolean",
+        Some(b'n') => UNKNOWN,
+        _ => "number",
+    }
+}
+
+/// `None` if it has no time. MySQL's snapshot writes `00.12Z` where its log writes `00.120Z`.
+fn with_shortest_times(key: &str) -> Option<Cow<'_, str>> {
+    static TIME: LazyLock<Regex> = LazyLock::new(|| {
+        Regex::new(r"(T\d\d:\d\d:\d\d)(?:(\.\d*[1-9])0*|\.0+)?Z").expect("it is valid")
+    });
+    (key.contains('Z') && TIME.is_match(key)).then(|| {
+        TIME.replace_all(key, |it: &Captures| {
+            format!("{}{}Z", &it[1], it.get(2).map_or("", |it| it.as_str()))
+        })
+    })
+}
+
+/// The names of its fields are left out, so that a column can be renamed.
+pub fn key_of(key: &[u8]) -> Result<Key> {
+    let key = bare_key(key).context(
+        "it has no key, or one of over 2 KiB (give the table a primary key, or give --no-keys; if its key was just renamed, set such records aside, and take a snapshot)",
+    )?;
+    let mut hasher = SipHasher13::new();
+    let mut add = |part: &[u8]| {
+        hasher.write(part);
+        hasher.write_u8(0xff);
+    };
+    match serde_json::from_slice::<Object>(key).ok().filter(|it| it.fields().next().is_some()) {
+        Some(object) => object.fields().for_each(|it| add(it.1.as_bytes())),
+        None => add(key),
+    }
+    Ok(hasher.finish128().as_bytes())
+}

@@ -1,0 +1,76 @@
+//! A round's batch of keyed rows.
+
+use std::io::Write;
+
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+
+use crate::encoding::Change;
+use crate::record::Found;
+
+const HEADER: &str = "source,key,version,op,from,to,until\n";
+pub const NO_PAIR: &[u8] = b",,\n";
+
+/// What a round's changes give.
+pub struct Keyed {
+    pub csv: Vec<u8>,
+    /// The records after which the links may differ from the table.
+    pub doubts: Vec<(Found, Doubt)>,
+}
+
+/// Why only a new snapshot can show that the links equal the table.
+#[derive(Clone, Copy, Debug, PartialEq, thiserror::Error)]
+pub enum Doubt {
+    #[error(
+        "the snapshot that ends here cannot remove the rows that it lacks, since it was read out of Debezium's order"
+    )]
+    PassedSnapshot,
+    #[error(
+        "this truncation reached Kafka after later changes, and the rows before it cannot be told from theirs"
+    )]
+    PassedTruncation,
+    #[error(
+        "the changes before this one lay behind in the database's log, and were left out as repeats, but did not end at the last change that was applied, so some may have been new"
+    )]
+    UnprovenRepeat,
+    #[error(
+        "another MySQL server has taken up a transaction in its middle, so its repeats cannot be told from its rest"
+    )]
+    SplitTransaction,
+}
+
+impl Keyed {
+    pub fn new() -> Self {
+        Self { csv: HEADER.into(), doubts: Vec::new() }
+    }
+
+    pub fn has_rows(&self) -> bool {
+        self.csv.len() > HEADER.len()
+    }
+
+    /// Each table but the first has a source of its own, named by its hash.
+    pub fn write(
+        &mut self,
+        (source, table): (&str, Option<u64>),
+        (key, version, op): (&[u8], u128, &str),
+        cells: &[u8],
+    ) -> std::io::Result<()> {
+        self.csv.extend_from_slice(source.as_bytes());
+        if let Some(table) = table {
+            write!(self.csv, "/{:012x}", table >> 16)?;
+        }
+        write!(self.csv, ",{},{version},{op},", BASE64_URL_SAFE_NO_PAD.encode(key))?;
+        self.csv.write_all(cells)
+    }
+}
+
+/// By their records' timestamps, and then by when Debezium read them. Each partition keeps its order.
+pub fn in_order(changes: &[(Found, Change)]) -> impl Iterator<Item = (Found, &Change)> {
+    let mut latest = (0, i64::MIN);
+    let mut ranked = Vec::from_iter(changes.iter().map(|(found, change)| {
+        latest = latest.max((found.partition, change.read_at));
+        ((found.time, latest.1), (*found, change))
+    }));
+    ranked.sort_by_key(|it| it.0);
+    ranked.into_iter().map(|it| it.1)
+}

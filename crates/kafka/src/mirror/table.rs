@@ -1,0 +1,205 @@
+//! One table of a topic. Its rows have one source, and one form of key.
+
+use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
+
+use super::keyed::{Keyed, NO_PAIR};
+use super::position::{Position, remember};
+use super::repeats::Verdict;
+use super::ruler::Point;
+use super::stream::Stream;
+use crate::encoding::{Change, Does, KeyForm, Origin, Reading};
+use crate::record::Found;
+
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Table {
+    /// Hashes of the names that it has had.
+    pub names: Vec<u64>,
+    /// What names its source, unless it is the topic's first.
+    pub suffix: Option<u64>,
+    /// The Debezium whose stream has versioned its last row.
+    pub writer: Option<u64>,
+    /// The forms of key that its rows may have.
+    keys: Vec<KeyForm>,
+    /// Whether it may have rows of format 6, whose keys are as Debezium spelt them.
+    is_inherited: bool,
+    /// No row of it stands below this.
+    lowest: Option<Position>,
+    /// The last from each log, and the floor of the very last.
+    truncations: Vec<Point>,
+    truncated: Position,
+    /// The last snapshot's id, and the partition of its last row, and when Debezium read that.
+    ended: Option<(u64, usize, i64)>,
+    /// That snapshot's floor, until every partition has had its rows.
+    pub waiting: Option<Position>,
+}
+
+/// Where a table's rows get their versions, and where they go.
+pub struct Outlet<'a> {
+    pub stream: &'a mut Stream,
+    pub keyed: &'a mut Keyed,
+    pub source: &'a str,
+}
+
+impl Table {
+    pub fn new(name: Option<u64>, suffix: Option<u64>) -> Self {
+        Self { names: name.into_iter().collect(), suffix, ..Self::default() }
+    }
+
+    /// The same, if format 6 has sent rows of it, whose keys had these `fields`.
+    pub fn inherited(
+        self,
+        fields: impl Iterator<Item = String>,
+        truncation: Option<Point>,
+    ) -> Self {
+        Self {
+            keys: fields.map(KeyForm::untyped).collect(),
+            is_inherited: true,
+            lowest: Some(Position(0)),
+            truncations: truncation.into_iter().collect(),
+            ..self
+        }
+    }
+
+    pub fn follow(
+        &mut self,
+        (found, change): (Found, &Change),
+        new_key: Option<&str>,
+        out: &mut Outlet,
+    ) -> Result<()> {
+        let (key, op, cells) = match &change.does {
+            Does::Link(key, cells) => (key, "link", &cells[..]),
+            Does::Delete(key) | Does::Tombstone(key) => (key, "delete", NO_PAIR),
+            Does::Truncate => return self.truncate(found, change, out),
+        };
+        if let Origin::Snapshot(row) = change.origin {
+            self.meet_snapshot(row, change.read_at_ns, out.stream);
+        }
+        let is_truncated = self.is_truncated(found.partition, change, out.stream);
+        let Verdict::New(doubt) = out.stream.judge(found.partition, change) else { return Ok(()) };
+        out.keyed.doubts.extend(doubt.map(|it| (found, it)));
+        if is_truncated {
+            return Ok(());
+        }
+        if let Some(form) = &change.key_form {
+            self.note_key(form, new_key)?;
+        }
+        let version = out.stream.next(found.partition, change, self.truncated)?;
+        let lowest = self.lowest.into_iter().fold(Position::of(version), Position::min);
+        self.lowest = Some(lowest);
+        if self.is_inherited && change.true_key.is_some_and(|it| it != *key) {
+            out.keyed.write((out.source, self.suffix), (key, version, "delete"), NO_PAIR)?;
+        }
+        let key = change.true_key.as_ref().unwrap_or(key);
+        out.keyed.write((out.source, self.suffix), (key, version, op), cells)?;
+
+        // The rows that a snapshot lacks were deleted unseen.
+        let Origin::Snapshot(row) = change.origin else { return Ok(()) };
+        match out.stream.end_of(row, change.read_at_ns) {
+            Some(Ok(floor)) => {
+                self.ended = Some((row.id, found.partition, change.read_at_ns));
+                self.waiting = self.waiting.max(Some(floor));
+                self.keys.retain(|it| change.key_form.as_ref().is_none_or(|now| it.admits(now)));
+                // If no row can lie below it, there is nothing to wait for.
+                self.release(floor <= lowest, 0..usize::MAX, out)?;
+            }
+            Some(Err(doubt)) => out.keyed.doubts.push((found, doubt)),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Sends the floor that waits, if it `is_due`, or if all the `partitions` have got past its snapshot.
+    pub fn release(
+        &mut self,
+        is_due: bool,
+        mut partitions: std::ops::Range<usize>,
+        out: &mut Outlet,
+    ) -> Result<()> {
+        let Some((floor, (_, own, read_at))) = self.waiting.zip(self.ended) else { return Ok(()) };
+        if is_due || partitions.all(|it| it == own || out.stream.has_read_past(it, read_at)) {
+            self.waiting = None;
+            self.is_inherited &= floor == Position(0);
+            self.write_floor(floor, out)?;
+        }
+        Ok(())
+    }
+
+    pub fn write_floor(&self, floor: Position, out: &mut Outlet) -> Result<()> {
+        Ok(out.keyed.write((out.source, self.suffix), (&[], floor.version(), "floor"), NO_PAIR)?)
+    }
+
+    /// Its floors and truncations mean nothing in another stream.
+    pub fn change_writer(&mut self, writer: u64) {
+        (self.writer, self.truncations) = (Some(writer), Vec::new());
+    }
+
+    /// A truncation has no key, so its repeat can go to any partition.
+    fn truncate(&mut self, found: Found, change: &Change, out: &mut Outlet) -> Result<()> {
+        let at = match &change.origin {
+            Origin::Log(stamp) => Some(Point::of(stamp, change.read_at_ns)),
+            _ => None,
+        };
+        if let Some(at) = at {
+            let covers =
+                |it: &Point| it.log == at.log && it.place >= at.place && it.time >= at.time;
+            if self.truncations.iter().any(covers) {
+                return Ok(());
+            }
+            self.truncations.retain(|it| it.log != at.log);
+            remember(&mut self.truncations, at);
+        }
+        match out.stream.truncate(at) {
+            Ok(floor) => {
+                self.truncated = self.truncated.max(floor);
+                self.write_floor(floor, out)?;
+            }
+            Err(doubt) => out.keyed.doubts.push((found, doubt)),
+        }
+        Ok(())
+    }
+
+    /// Whether the last truncation has passed this `change`, whose `partition` was slower.
+    fn is_truncated(&self, partition: usize, change: &Change, stream: &mut Stream) -> bool {
+        self.truncations.last().is_some_and(|truncation| {
+            let is_before = match &change.origin {
+                Origin::Log(stamp) => truncation.is_after(&Point::of(stamp, change.read_at_ns)),
+                Origin::Incremental => change.read_at_ns < truncation.read_at,
+                Origin::Snapshot(_) | Origin::Unplaced => false,
+            };
+            is_before && !stream.has_passed(partition, truncation)
+        })
+    }
+
+    fn meet_snapshot(&mut self, row: Reading, read_at: i64, stream: &mut Stream) {
+        // A blocking snapshot is named by the place at which the stream paused, and so may the next one be.
+        if self.ended.is_some_and(|(id, _, then)| id == row.id && then < read_at) {
+            stream.forget_snapshot(row);
+        }
+        if stream.is_put_back(row) {
+            stream.forget_marks();
+            self.truncations.clear();
+        }
+    }
+
+    /// Under another key, a change would leave its row's old link. An operator may have named that `new_key`.
+    fn note_key(&mut self, form: &KeyForm, new_key: Option<&str>) -> Result<()> {
+        if let Some(known) = self.keys.iter_mut().find(|it| it.admits(form)) {
+            known.learn(form);
+            return Ok(());
+        }
+        if let Some(old) = self.keys.last() {
+            let has_names = self.keys.iter().any(|it| it.names() == form.names());
+            let [old, new] = [old, form]
+                .map(|it| if has_names { it.to_string() } else { it.names().to_owned() });
+            if new_key != Some(&new) {
+                bail!(
+                    "the table's key has changed from `{old}` to `{new}`, so its changes may no longer replace their rows' links; give --new-key {new}, and unless a column was only renamed, have Debezium take a whole snapshot, which removes the old ones"
+                );
+            }
+        }
+        self.keys.push(form.clone());
+        Ok(())
+    }
+}

@@ -1,0 +1,156 @@
+//! The tables of a topic. A new name may be a new table or an old one, which only the operator can say.
+
+use std::collections::BTreeSet;
+
+use anyhow::{Result, bail};
+use serde::{Deserialize, Serialize};
+
+use super::keyed::{Keyed, NO_PAIR, in_order};
+use super::position::Position;
+use super::stream::Stream;
+use super::table::{Outlet, Table};
+use crate::encoding::{Change, Does, TableName};
+use crate::mapping::Hints;
+use crate::record::Found;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Tables {
+    /// That of the first table's rows, and of flattened events.
+    source: String,
+    /// Whether the last event was flattened.
+    is_flattened: bool,
+    /// The first is always there. It has no name until an event shows one, or once it is gone.
+    tables: Vec<Table>,
+    /// Whether an event has named a table.
+    has_named: bool,
+    /// By their writers.
+    streams: Vec<(u64, Stream)>,
+    /// What a new one begins as.
+    blank: Stream,
+}
+
+/// What a round says besides its changes.
+#[derive(Clone, Copy)]
+pub struct Setting<'a> {
+    pub hints: &'a Hints,
+    pub partitions: usize,
+    /// Whether the floors that were waiting have waited long enough.
+    pub is_quiet: bool,
+}
+
+impl Tables {
+    pub fn new(name: &str) -> Self {
+        Self::of(format!("kafka-{name}"), false, vec![Table::default()], Stream::default())
+    }
+
+    pub fn of(source: String, is_flattened: bool, tables: Vec<Table>, blank: Stream) -> Self {
+        let has_named = !tables[0].names.is_empty();
+        Self { source, is_flattened, tables, has_named, streams: Vec::new(), blank }
+    }
+
+    pub fn waiting(&self) -> Vec<u128> {
+        self.tables.iter().filter_map(|it| it.waiting).map(Position::version).collect()
+    }
+
+    pub fn follow(&mut self, changes: &[(Found, Change)], setting: Setting) -> Result<Keyed> {
+        let Setting { hints, partitions, is_quiet } = setting;
+        let (mut keyed, mut touched) = (Keyed::new(), BTreeSet::new());
+        let gone = Vec::from_iter(hints.gone_table.iter().flat_map(|it| TableName::hashes_of(it)));
+        self.remove(&gone, &mut keyed)?;
+        let due = if is_quiet { self.waiting() } else { Vec::new() };
+        for (found, change) in in_order(changes) {
+            match change.does {
+                Does::Tombstone(_) if !self.is_flattened => continue,
+                Does::Tombstone(_) => {}
+                _ => self.is_flattened = change.table.is_none(),
+            }
+            let index = match &change.table {
+                Some(name) if gone.contains(&name.hash) => continue,
+                Some(name) => self.find(name, hints)?,
+                None => 0,
+            };
+            touched.insert(index);
+            let (table, mut out) = self.outlet(index, change.writer, &mut keyed);
+            table.follow((found, change), hints.new_key.as_deref(), &mut out)?;
+        }
+        for index in 0..self.tables.len() {
+            let Some(writer) = self.tables[index].writer else { continue };
+            let (table, mut out) = self.outlet(index, writer, &mut keyed);
+            let is_due = table.waiting.is_some_and(|it| due.contains(&it.version()));
+            table.release(is_due, 0..partitions, &mut out)?;
+            let horizon = out.stream.horizon();
+            if horizon > 0 && touched.contains(&index) {
+                out.keyed.write((out.source, table.suffix), (&[], horizon, "horizon"), NO_PAIR)?;
+            }
+        }
+        Ok(keyed)
+    }
+
+    /// The index of the table with this `name`.
+    fn find(&mut self, name: &TableName, hints: &Hints) -> Result<usize> {
+        let with = |hash| self.tables.iter().position(|it| it.names.contains(&hash));
+        if let Some(index) = with(name.hash).or_else(|| with(name.folded?)) {
+            return Ok(index);
+        }
+        let is_alone = self.tables.len() == 1 && !self.tables[0].names.is_empty();
+        if !self.has_named || is_alone && hints.renamed_table.contains(&name.text) {
+            self.has_named = true;
+            self.tables[0].names.extend(name.folded.into_iter().chain([name.hash]));
+            return Ok(0);
+        }
+        let names = |it: &String| {
+            it.strip_suffix('*').map_or(*it == name.text, |it| name.text.starts_with(it))
+        };
+        if !hints.other_table.iter().any(names) {
+            let name = &name.text;
+            let renamed = format!("if it is the same table, give --renamed-table {name}; ");
+            bail!(
+                "the topic has an event of a second table, `{name}`, whose changes would not replace the links of the first; {}if it has rows of its own, as a shard or a partition does, give --other-table {name}, which may end in `*`, and give --gone-table for any name under which those rows have come too, such as their parent's",
+                if is_alone { &renamed } else { "" }
+            );
+        }
+        self.tables.push(Table::new(Some(name.hash), Some(name.hash)));
+        Ok(self.tables.len() - 1)
+    }
+
+    /// Removes the rows of the tables that have one of these `names`.
+    fn remove(&mut self, names: &[u64], keyed: &mut Keyed) -> Result<()> {
+        let is_gone = |it: &Table| it.names.last().is_some_and(|it| names.contains(it));
+        while let Some(index) = self.tables.iter().position(is_gone) {
+            let writer = self.tables[index].writer.unwrap_or_default();
+            let (table, mut out) = self.outlet(index, writer, keyed);
+            let floor = out.stream.rise_above(Position(0));
+            table.write_floor(floor, &mut out)?;
+            // It may come back, from any writer.
+            self.blank.rise_above(floor);
+            self.streams.iter_mut().for_each(|it| _ = it.1.rise_above(floor));
+            match index {
+                0 => self.tables[0] = Table::default(),
+                _ => drop(self.tables.remove(index)),
+            }
+        }
+        Ok(())
+    }
+
+    /// The table at `index`, for rows from this `writer`.
+    fn outlet<'a>(
+        &'a mut self,
+        index: usize,
+        writer: u64,
+        keyed: &'a mut Keyed,
+    ) -> (&'a mut Table, Outlet<'a>) {
+        let Self { tables, streams, blank, source, .. } = self;
+        let place = streams.iter().position(|it| it.0 == writer).unwrap_or_else(|| {
+            streams.push((writer, blank.clone()));
+            streams.len() - 1
+        });
+        let table = &mut tables[index];
+        if let Some(old) = table.writer.filter(|it| *it != writer) {
+            let top = streams.iter().find(|it| it.0 == old).map(|it| it.1.top());
+            streams[place].1.rise_above(top.unwrap_or_default());
+            table.change_writer(writer);
+        }
+        table.writer = Some(writer);
+        (table, Outlet { stream: &mut streams[place].1, keyed, source })
+    }
+}

@@ -1,0 +1,4 @@
+mod cluster;
+mod identities;
+mod stories;
+mod world;
