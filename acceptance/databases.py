@@ -58,7 +58,8 @@ class Postgres:
 class MySql(Postgres):
     schema = "shop"
 
-    def __init__(self, server_id: int = 1, is_empty: bool = False) -> None:
+    def __init__(self, server_id: int = 1, is_empty: bool = False, has_gtids: bool = True) -> None:
+        self.gtids = "ON" if has_gtids else "OFF"
         self.folder, self.port, self.server_id = Path(tempfile.mkdtemp()), free_ports(1), server_id
         self.server = ["mysqld", "--no-defaults", f"--datadir={self.folder}/data", "--innodb-redo-log-capacity=8M"]
         self.server += ["--user=root"] * (os.getuid() == 0)
@@ -77,8 +78,8 @@ class MySql(Postgres):
 
     def start(self) -> None:
         places = [f"--port={self.port}", "--bind-address=127.0.0.1", f"--socket={self.folder}/socket", "--mysqlx=OFF"]
-        log = [f"--server-id={self.server_id}", "--gtid-mode=ON", "--enforce-gtid-consistency", "--sync-binlog=0"]
-        self.process = subprocess.Popen([*self.server, *places, *log, "--innodb-flush-log-at-trx-commit=2"])
+        log = [f"--server-id={self.server_id}", f"--gtid-mode={self.gtids}", "--enforce-gtid-consistency"]
+        self.process = subprocess.Popen([*self.server, *places, *log, "--sync-binlog=0", "--innodb-flush-log-at-trx-commit=2"])
         eventually(lambda: subprocess.run(self.client("mysql"), input=b"select 1", capture_output=True).returncode == 0)
 
     def stop(self) -> None:
@@ -90,10 +91,10 @@ class MySql(Postgres):
 
 
 class Debezium:
-    """Kafka Connect, which writes the table `links` to a topic. It saves its position only when it is stopped."""
+    """Kafka Connect, which writes the table `links` to a topic. By default it saves its position only when it stops."""
 
-    def __init__(self, folder: Path, broker: Broker, topic: str) -> None:
-        self.folder, self.broker, self.topic = folder, broker, topic
+    def __init__(self, folder: Path, broker: Broker, topic: str, saves_every_ms: int = 3_600_000) -> None:
+        self.folder, self.broker, self.topic, self.saves_every_ms = folder, broker, topic, saves_every_ms
         self.process: subprocess.Popen[bytes] | None = None
         self.port = free_ports(1)
 
@@ -104,7 +105,7 @@ class Debezium:
             "key.converter": "org.apache.kafka.connect.json.JsonConverter",
             "value.converter": "org.apache.kafka.connect.json.JsonConverter",
             "offset.storage.file.filename": self.folder / "offsets",
-            "offset.flush.interval.ms": 3_600_000,
+            "offset.flush.interval.ms": self.saves_every_ms,
             "plugin.discovery": "service_load",
         }
         connector = {

@@ -8,7 +8,7 @@ import pytest
 from backup_sites import Site, result_of
 from broker import Topic
 from cluster import eventually
-from connector import SET_ASIDE, Tally, expire, leave_a_round_unsent, refusal
+from connector import SET_ASIDE, Tally, expire, leave_a_round_unsent, refusal, wait_for_round
 from registry import Registry, record
 from test_kafka_avro import avro
 
@@ -40,6 +40,14 @@ def after_writing(topic: Topic, tally: Tally, keyed: tuple[bytes | None, bytes])
     return linked(tally.cluster)
 
 
+def after_a_snapshot(topic: Topic, tally: Tally, last_row: tuple[bytes, bytes]) -> dict[int, int]:
+    """Its floor follows in a batch of its own, once the other partitions have stayed quiet."""
+    before = tally.changes
+    topic.write([last_row], partition=0)
+    tally.reaches(before + 2)
+    return linked(tally.cluster)
+
+
 def test_no_repeat_brings_back_a_link_and_a_restored_cluster_gets_the_same_rows(
     sites: Sites, folder: Path, topic: Topic
 ) -> None:
@@ -51,15 +59,18 @@ def test_no_repeat_brings_back_a_link_and_a_restored_cluster_gets_the_same_rows(
     leave_a_round_unsent(topic, old, [event("r", 25, 1, link(1), snapshot="last"), *changes, (None, b'{"id":2}')])
     topic.connect(old)
     tally.reaches(5)
-    for change in changes:
+    for end, change in enumerate(changes, 7):
         topic.disconnect()
         topic.connect(old)
-        assert after_writing(topic, tally, change) == {3: 1}
+        topic.write([change], partition=0)
+        wait_for_round(topic, start=end, end=end)
+        assert (tally.count(), linked(old)) == (5, {3: 1})
 
     topic.disconnect()
     result_of((new := sites(nodes=1, empty=True)).begin_restore(folder.as_uri()))
     topic.connect(new)
-    Tally(new).reaches(8)
+    Tally(new).reaches(5)
+    wait_for_round(topic, start=9, end=9)
     assert linked(new) == {3: 1}
     assert "kept under their keys" in refusal(topic, new, "--no-keys")
 
@@ -74,7 +85,7 @@ def test_the_links_follow_a_table_whose_snapshot_expired_through_another_and_a_t
     assert after_writing(topic, tally, event("d", 2, 1)) == {}
     assert after_writing(topic, tally, event("c", 3, 2, link(1))) == {1: 1}
     assert after_writing(topic, tally, event("r", 4, 3, link(3), snapshot="first")) == {1: 1, 3: 1}
-    assert after_writing(topic, tally, event("r", 4, 4, link(3), snapshot="last")) == {3: 2}
+    assert after_a_snapshot(topic, tally, event("r", 4, 4, link(3), snapshot="last")) == {3: 2}
     assert after_writing(topic, tally, event("u", 5, 4, link(None))) == {3: 1}
     assert after_writing(topic, tally, (event("t", 6, 0)[0], b"")) == {}
     assert topic.read(".rejected") == []
@@ -89,7 +100,7 @@ def test_a_new_primary_key_stops_the_connector_and_a_snapshot_removes_the_old_ke
     assert "--new-key tenant,id" in refusal(topic, site, SET_UP)
     topic.connect(site, SET_UP, "--new-key", "tenant,id")
     tally.reaches(2)
-    assert after_writing(topic, tally, (event("r", 3, 1, link(2), snapshot="last")[0], key)) == {2: 1}
+    assert after_a_snapshot(topic, tally, (event("r", 3, 1, link(2), snapshot="last")[0], key)) == {2: 1}
 
 
 def test_an_update_moves_or_ends_a_sighting(sites: Sites, topic: Topic) -> None:
@@ -130,7 +141,11 @@ def test_a_key_in_avro_stays_the_same_when_its_schema_gets_a_new_id(sites: Sites
     assert after_writing(topic, tally, (avro(1, 1, 0, 5, 10, b"c"), avro(2, 0))) == {5: 1}
     assert after_writing(topic, tally, (avro(1, 1, 0, 6, 11, b"c"), avro(2, 1))) == {5: 1, 6: 1}
     assert after_writing(topic, tally, (avro(1, 0, 12, b"d"), avro(3, 0))) == {6: 1}
-    assert after_writing(topic, tally, (avro(1, 1, 0, 5, 10, b"c"), avro(3, 0))) == {6: 1}
+    repeats = [(avro(1, 1, 0, 5, 10, b"c"), avro(3, 0)), (avro(1, 0, 12, b"d"), avro(3, 0))]
+    for end, repeat in enumerate(repeats, 4):
+        topic.write([repeat], partition=0)
+        wait_for_round(topic, start=end, end=end)
+        assert (tally.count(), linked(tally.cluster)) == (3, {6: 1})
     topic.disconnect()
     topic.write([(avro(1, 1, 0, 7, 13, b"u"), avro(4, 0, 1))], partition=0)
     assert "--new-key tenant,id" in refusal(topic, site, *flags)
@@ -149,7 +164,7 @@ def test_a_snapshot_that_cannot_remove_what_it_lacks_stops_the_connector(sites: 
     assert "--set-aside-before 0:1, which applies its rows, and take another" in refusal(topic, site, SET_UP)
     topic.connect(site, SET_UP, "--set-aside-before", "0:1")
     tally.reaches(3)
-    assert after_writing(topic, tally, read_at(7, event("r", 7, 1, link(1), snapshot="last"))) == {1: 1}
+    assert after_a_snapshot(topic, tally, read_at(7, event("r", 7, 1, link(1), snapshot="last"))) == {1: 1}
 
 
 def test_a_producer_may_write_keyed_rows_itself(sites: Sites, topic: Topic) -> None:
@@ -178,6 +193,14 @@ def test_a_row_that_needs_a_word_is_applied_once_that_is_given(
     topic.connect(site, SET_UP, *word)
     Tally(site).reaches(1)
     assert linked(site) == links
+
+
+def test_a_negative_id_from_mysql_needs_a_word_though_ids_are_text(sites: Sites, topic: Topic) -> None:
+    topic.write([event("c", 1, 1, link(-2), connector="mysql")], partition=0)
+    assert "--unsigned-ids" in refusal(topic, site := sites("--ids", "text", nodes=1), SET_UP)
+    topic.connect(site, SET_UP, "--signed-ids")
+    Tally(site).reaches(1)
+    assert linked(site) == {-2: 1}
 
 
 def test_a_connector_that_has_sent_signed_rows_goes_on_with_them(sites: Sites, topic: Topic) -> None:

@@ -333,3 +333,23 @@ def test_the_connector_of_links_takes_over_where_that_of_unlinks_has_got_to(
     topic.disconnect()
     result_of((new := sites(nodes=1, empty=True)).begin_restore(folder.as_uri()))
     assert "restore a later backup" in refusal(topic, new)
+
+
+def test_one_topic_of_pair_changes_keeps_the_order_of_its_unlinks(sites: Sites, topic: Topic) -> None:
+    def write(op: str, to: int, partition: int, later: int) -> None:
+        value = json.dumps({"op": op, "from": 0, "to": to, "until": None}).encode()
+        topic.write([value], partition=partition, timestamp_ms=start + later)
+
+    tally, start = Tally(site := sites(nodes=1)), int(time.time() * 1000) - 60_000
+    # A partition keeps its own order, even within a millisecond.
+    for op, to, partition, later in ("add", 1, 0, 1), ("unlink", 1, 0, 1), ("add", 2, 0, 2), ("unlink", 2, 1, 3):
+        write(op, to, partition, later)
+    write("add", 3, 1, 4)
+    topic.connect(site, "--input", "pair_changes")
+    eventually(lambda: tally.count() and sums(site) == {3: 1})
+    write("add", 2, 2, 2)
+    write("add", 4, 2, 5)
+    eventually(lambda: tally.count() and sums(site) == {3: 1, 4: 1})
+    topic.disconnect()
+    write("unlink", 4, 0, 4)
+    assert "--apply-late-unlinks" in refusal(topic, site, "--input", "pair_changes")

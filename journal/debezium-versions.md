@@ -1,7 +1,7 @@
 # Versions for Debezium's rows
 
 **The real machine.** A row's version is its place in the database's log, so the cluster ignores a repeat without
-anybody recognizing it.
+anybody recognizing it. That was release 0.6. It lost rows, and [was replaced](a-change-wins.md).
 
 ## The problem
 

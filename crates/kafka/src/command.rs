@@ -137,6 +137,7 @@ impl Kafka {
             if [UNLINKS, PAIR_CHANGES].contains(&&*mapping.input) || topics.len() > 1 {
                 source.extra_bytes = EXTRA_UNLINK_BYTES / topics.len();
             }
+            source.leads = mapping.input == UNLINKS;
             feeds.push(Feed::new(source, sieve, mapping, self.assurances, name));
         }
         for (column, _) in self

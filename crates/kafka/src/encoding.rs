@@ -5,6 +5,7 @@
 //! what the mapping of events makes of them, too.
 
 mod avro;
+mod avro_names;
 mod binary;
 mod change;
 mod connect;

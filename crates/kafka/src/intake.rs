@@ -11,6 +11,7 @@ use crate::advice::{self, START_AFRESH};
 use crate::batches::{Batches, Verdict};
 use crate::broker::{Brokers, Partition};
 use crate::delivery::Delivery;
+use crate::feed::Feed;
 use crate::offsets::Offsets;
 use crate::offsets_only;
 use crate::progress::Progress;
@@ -46,6 +47,8 @@ pub struct Intake<'a> {
     relatives: Relatives<'a>,
     /// Whether the last step failed.
     has_failed: bool,
+    /// Whether this process has written a round with which the topics begin.
+    has_chosen_start: bool,
 }
 
 impl<'a> Intake<'a> {
@@ -67,6 +70,7 @@ impl<'a> Intake<'a> {
             refreshed: Instant::now(),
             relatives,
             has_failed: false,
+            has_chosen_start: false,
         };
         intake.recall_membership();
         intake
@@ -112,7 +116,8 @@ impl<'a> Intake<'a> {
         let head = self.progress.head().cloned();
         let settled = *self.delivery.settled.borrow();
         let result = match (&head, settled) {
-            (None, _) => self.begin().await,
+            (None, _) => self.begin(None).await,
+            (Some(head), _) if self.starts_elsewhere(&head.round) => self.begin(Some(head)).await,
             (Some(head), Some(it)) if it.link == head.link => self.advance(head, it.applied).await,
             (Some(head), _) => self.resume(head).await,
         };
@@ -128,9 +133,22 @@ impl<'a> Intake<'a> {
         result
     }
 
-    async fn begin(&mut self) -> Result<()> {
-        let main = self.supply.main().source.first_part(self.supply.main().mapping.clone()).await?;
+    /// Whether the options say to begin elsewhere than a `round` that has read nothing.
+    fn starts_elsewhere(&self, round: &Round) -> bool {
+        let start_at = self.supply.main().source.overrides.start_at;
+        let differs = start_at.is_some_and(|it| round.main.start_at != Some(it));
+        (differs || self.relatives.continues_from.is_some())
+            && !(self.has_chosen_start || round.has_begun())
+            && round.main.topic == self.supply.main().topic()
+            && round.parts().all(|it| it.taken_from.is_none())
+    }
+
+    /// Writes the round with which the topics begin, perhaps in place of a `head` that has read nothing.
+    async fn begin(&mut self, head: Option<&Entry>) -> Result<()> {
+        let Feed { source, mapping, .. } = self.supply.main();
+        let main = source.first_part(mapping.clone(), source.overrides.start_at).await?;
         let mut round = Round::first(self.cluster, self.delivery.lineage.clone(), main);
+        round.after = head.map(|it| it.link);
         if let Some(name) = self.relatives.continues_from {
             self.continue_from(name, &mut round).await?;
         }
@@ -141,7 +159,9 @@ impl<'a> Intake<'a> {
             round.main.topic,
             advice::with_other_records(round.main.mapping.is_keyed)
         );
-        self.progress.propose(&round).await
+        self.progress.propose(&round).await?;
+        self.has_chosen_start = self.progress.head().is_some_and(|it| it.round == round);
+        Ok(())
     }
 
     /// Whether a connector of this name has sent a batch, to any input that the topic of its `first` round could feed.
@@ -233,7 +253,16 @@ impl<'a> Intake<'a> {
         let mut round = round.clone();
         for feed in &self.supply.feeds[round.parts().count()..] {
             let part = match self.relatives.predecessors.iter().find(|it| it.0 == feed.topic()) {
-                None => feed.source.first_part(feed.mapping.clone()).await?,
+                None => {
+                    let kept = round.main.start_at;
+                    let start_at = feed.source.overrides.start_at;
+                    ensure!(
+                        start_at.is_some() || kept.is_none() || !round.has_begun(),
+                        "this connector began after a backfill, and `{}` is new to it; give --start-at with the time up to which that topic was backfilled, or with one before its earliest record",
+                        feed.topic()
+                    );
+                    feed.source.first_part(feed.mapping.clone(), start_at.or(kept)).await?
+                }
                 Some((topic, name)) => {
                     let progress = takeover::progress_of(self.brokers, name, topic).await?;
                     let progress =

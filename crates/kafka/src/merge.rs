@@ -30,6 +30,8 @@ pub struct Queue {
     waiting: VecDeque<(Record, Moment)>,
     bytes: usize,
     pub extra_bytes: usize,
+    /// Whether its records come before other queues' of their millisecond, as unlinks do.
+    pub leads: bool,
     /// The offsets that these records cover, with any gaps between them.
     first: i64,
     next: i64,
@@ -47,6 +49,8 @@ struct Moment {
     poll: u64,
     /// The latest timestamp in its queue, up to and including its own.
     time: i64,
+    /// Whether its queue does not lead.
+    follows: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -58,7 +62,11 @@ enum Ties {
 impl Moment {
     fn may_precede(self, other: Self, ties: Ties) -> bool {
         self.poll <= other.poll + 1
-            && (self.time < other.time || self.time == other.time && ties == Ties::Together)
+            && (self.rank() < other.rank() || self.time == other.time && ties == Ties::Together)
+    }
+
+    fn rank(self) -> (i64, bool) {
+        (self.time, self.follows)
     }
 }
 
@@ -91,7 +99,7 @@ impl Queue {
             let time = self.latest_time().max(record.time);
             // A gap stands for all its offsets, so it is as early as the first.
             let found_in = self.found_in(if record.is_gap { self.next } else { record.offset });
-            let moment = Moment { poll: found_in.unwrap_or(poll), time };
+            let moment = Moment { poll: found_in.unwrap_or(poll), time, follows: !self.leads };
             (self.next, self.bytes) = (record.offset + 1, self.bytes + record.bytes);
             self.waiting.push_back((record, moment));
         }
@@ -157,8 +165,13 @@ impl Queue {
 
     /// The earliest that the record after the first `count` can be, if a poll has found one.
     fn after(&self, count: usize) -> Option<Moment> {
-        let unfetched =
-            || Some(Moment { poll: self.found_in(self.next)?, time: self.latest_time() });
+        let unfetched = || {
+            Some(Moment {
+                poll: self.found_in(self.next)?,
+                time: self.latest_time(),
+                follows: !self.leads,
+            })
+        };
         self.waiting.get(count).map(|it| it.1).or_else(unfetched)
     }
 }
@@ -192,7 +205,7 @@ fn ready(queues: &[&mut Queue], poll: u64, ties: Ties) -> Vec<usize> {
             Vec::from_iter(queues.iter().zip(&counts).filter_map(|(it, &count)| it.after(count)));
         // One that is no earlier than another in either way holds back nothing more.
         left_out.sort_unstable();
-        left_out.dedup_by(|later, earlier| later.time >= earlier.time);
+        left_out.dedup_by(|later, earlier| later.rank() >= earlier.rank());
         let fewer =
             narrow(queues, &counts, |it| !left_out.iter().any(|out| out.may_precede(it, ties)));
         if fewer == counts {
@@ -226,7 +239,9 @@ fn earliest(queues: &[&mut Queue], counts: &[usize], most: usize, ties: Ties) ->
     let mut taken = before(fits);
     if ties == Ties::Split {
         let mut room = most - total(&taken);
-        for (count, with_ties) in taken.iter_mut().zip(before(overflows)) {
+        let mut tied = Vec::from_iter(taken.iter_mut().zip(before(overflows)).zip(queues));
+        tied.sort_by_key(|it| !it.1.leads);
+        for ((count, with_ties), _) in tied {
             let more = room.min(with_ties - *count);
             (*count, room) = (*count + more, room - more);
         }

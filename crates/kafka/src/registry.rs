@@ -19,7 +19,7 @@ pub struct Registry {
     urls: Vec<Url>,
     login: Option<(String, String)>,
     /// By id, and by whether the reading is strict.
-    known: BTreeMap<(u32, bool), Arc<Schema>>,
+    known: BTreeMap<(u32, u32), Arc<Schema>>,
 }
 
 #[derive(Deserialize)]
@@ -67,21 +67,21 @@ impl Registry {
     pub async fn schemas_of(
         &mut self,
         records: &Records,
-        is_strict: bool,
+        format: u32,
         with_keys: bool,
     ) -> Result<Schemas> {
         let mut schemas = Schemas::new();
         let ids = |it: &Record| [schema_id(&it.value), schema_id(&it.key).filter(|_| with_keys)];
         for id in records.iter().flatten().flat_map(ids).flatten() {
             if let std::collections::btree_map::Entry::Vacant(entry) = schemas.entry(id) {
-                entry.insert(self.schema(id, is_strict).await?);
+                entry.insert(self.schema(id, format).await?);
             }
         }
         Ok(schemas)
     }
 
-    async fn schema(&mut self, id: u32, is_strict: bool) -> Result<Arc<Schema>> {
-        if let Some(known) = self.known.get(&(id, is_strict)) {
+    async fn schema(&mut self, id: u32, format: u32) -> Result<Arc<Schema>> {
+        if let Some(known) = self.known.get(&(id, format)) {
             return Ok(known.clone());
         }
         let Some(found) = self.get(&["schemas", "ids", &id.to_string()]).await? else {
@@ -91,7 +91,7 @@ impl Registry {
             None | Some("AVRO") => {
                 let mut references = Vec::new();
                 self.add_references(&found, &mut Vec::new(), &mut references).await?;
-                Avro::new(&found.schema, &references, is_strict)
+                Avro::new(&found.schema, &references, format)
                     .map(|it| Schema::Avro(it.into()))
                     .unwrap_or_else(|why| {
                         eprintln!("cannot use schema {id}: {why:#}");
@@ -101,7 +101,7 @@ impl Registry {
             Some("JSON") => Schema::Json,
             Some(_) => Schema::Unreadable("Protobuf"),
         };
-        Ok(self.known.entry((id, is_strict)).or_insert(Arc::new(schema)).clone())
+        Ok(self.known.entry((id, format)).or_insert(Arc::new(schema)).clone())
     }
 
     /// Adds the text of each schema that `user` needs, after those which that one needs.

@@ -255,7 +255,7 @@ impl Sieve<'_> {
         let registry = self.registry.as_mut();
         let registry = registry
             .context("the last records were read with a --schema-registry, so give that again")?;
-        registry.schemas_of(records, rules.is_strict(), rules.mapping.is_keyed).await
+        registry.schemas_of(records, rules.format, rules.mapping.is_keyed).await
     }
 
     /// Fails at a record that may hold a change, and gives no row. A tombstone holds none if it is `of_debezium`.

@@ -5,7 +5,6 @@ use std::ops::Range;
 
 use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
-use tidewater::Timestamp;
 
 use crate::advice::{self, START_AFRESH};
 use crate::broker::{Brokers, Mark, Partition};
@@ -28,6 +27,8 @@ pub struct Source<'a> {
     readers: Vec<Reader<'a>>,
     /// How much more of a backlog a round may take, in all, than one fetch of each partition.
     pub extra_bytes: usize,
+    /// Whether its records come before other topics' of their millisecond.
+    pub leads: bool,
     /// The number of the last poll that reached every partition.
     polls: u64,
     /// The ends that it found.
@@ -46,6 +47,7 @@ impl<'a> Source<'a> {
             overrides,
             readers,
             extra_bytes: 0,
+            leads: false,
             polls,
             ends,
             keeps_every_record,
@@ -73,8 +75,8 @@ impl<'a> Source<'a> {
 
     /// The part with which the topic begins: no records, and each partition at its [`start`]. A partition that
     /// is added later is read from offset 0, since none of its records may be skipped.
-    pub async fn first_part(&self, mapping: Mapping) -> Result<Part> {
-        let (start_at, mut spans) = (self.overrides.start_at, Vec::new());
+    pub async fn first_part(&self, mapping: Mapping, start_at: Option<i64>) -> Result<Part> {
+        let mut spans = Vec::new();
         // The ends are found first, so that a record which comes meanwhile is not passed over.
         let ends = self.ends().await?;
         let firsts = match start_at {
@@ -113,13 +115,6 @@ impl<'a> Source<'a> {
             "the topic `{}` was made again, so its offsets mean other records; {}",
             self.topic,
             advice::with_other_records(round.mapping.is_keyed)
-        );
-        ensure!(
-            self.overrides.start_at.is_none_or(|it| round.start_at == Some(it))
-                || round.taken_from.is_some(),
-            "this connector has begun to read `{}` at {}, so leave out --start-at",
-            self.topic,
-            round.start_at.map_or("its earliest record".into(), |it| Timestamp(it).to_string())
         );
         self.find_partitions(round.spans.len());
         Ok(())
@@ -283,6 +278,7 @@ impl<'a> Source<'a> {
     pub async fn poll(&mut self, read: &Part, poll: u64, most: usize) -> Result<Vec<Span>> {
         let ends = self.ends().await?;
         self.find_partitions(ends.len());
+        self.readers.iter_mut().for_each(|it| it.queue().leads = self.leads);
         let share = most.div_ceil(ends.len());
         let fills = self.readers.iter_mut().enumerate().map(|(index, reader)| {
             reader.fill(

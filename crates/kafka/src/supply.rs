@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use tidewater::Timestamp;
 use tidewater_client::Batch;
 use tokio::time::{Instant, sleep_until};
 
@@ -57,6 +58,19 @@ impl<'a> Supply<'a> {
             self.feeds.swap(place, place + found.unwrap_or(0));
             self.feeds[place].recognize(part, round.has_begun())?;
         }
+        // It may be meant for a topic that is new.
+        let start_at = self.main().source.overrides.start_at;
+        ensure!(
+            start_at.is_none()
+                || round.parts().count() < self.feeds.len()
+                || round.parts().any(|it| it.start_at == start_at),
+            "this connector has begun to read `{}` at {}, so leave out --start-at",
+            round.main.topic,
+            round
+                .main
+                .start_at
+                .map_or("its earliest record".into(), |it| Timestamp(it).to_string())
+        );
         Ok(())
     }
 

@@ -1,5 +1,6 @@
 //! Avro. A record is turned into JSON, and then means just what that JSON would.
 
+use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::io::Write;
 
@@ -10,8 +11,10 @@ use apache_avro::types::Value;
 use apache_avro::{BigDecimal, Schema};
 use serde_json::to_writer;
 
+use super::avro_names::{Names, unescaped};
 use super::connect::{DAYS, MICROSECONDS, MILLISECONDS, NANOSECONDS, TIMES, Types};
 use crate::faults::Unreadable;
+use crate::formats::{STRICT_FORMAT, TYPED_FORMAT};
 
 /// A few bytes can claim to begin a huge string or list.
 const LARGEST_VALUE: usize = 32 << 20;
@@ -22,18 +25,23 @@ pub struct Avro {
     named: ResolvedSchema<'static>,
     reader: GenericDatumReader<'static>,
     is_strict: bool,
+    has_escapes: bool,
     pub(super) types: Types,
 }
 
 impl Avro {
     /// Each of the `references` comes after those that it uses. The schemas are never freed.
-    pub fn new(schema: &str, references: &[String], is_strict: bool) -> Result<Self> {
+    pub fn new(schema: &str, references: &[String], format: u32) -> Result<Self> {
+        let (is_strict, has_escapes) = (format >= STRICT_FORMAT, format >= TYPED_FORMAT);
+        let mut names = has_escapes.then(Names::default);
         apache_avro::util::max_allocation_bytes(LARGEST_VALUE);
         let types = Types::in_schema(&serde_json::from_str(schema)?);
-        let references =
-            references.iter().map(|it| adapted(it, is_strict)).collect::<Result<Vec<_>>>()?;
+        let references = references
+            .iter()
+            .map(|it| adapted(it, is_strict, &mut names))
+            .collect::<Result<Vec<_>>>()?;
         let (schema, references) = &*Box::leak(Box::new(Schema::parse_str_with_list(
-            &adapted(schema, is_strict)?,
+            &adapted(schema, is_strict, &mut names)?,
             references,
         )?));
         let all = Vec::from_iter(references.iter().chain([schema]));
@@ -43,6 +51,7 @@ impl Avro {
             named: ResolvedSchema::new_with_schemata(all)?,
             reader,
             is_strict,
+            has_escapes,
             types,
         })
     }
@@ -61,6 +70,10 @@ impl Avro {
         let mut json = Vec::with_capacity(256);
         self.write(&mut json, &value, self.schema)?;
         Ok(String::from_utf8(json)?)
+    }
+
+    fn name<'a>(&self, name: &'a str) -> Cow<'a, str> {
+        if self.has_escapes { unescaped(name) } else { name.into() }
     }
 
     fn write(&self, json: &mut Vec<u8>, value: &Value, schema: &Schema) -> Result<()> {
@@ -83,7 +96,7 @@ impl Avro {
                 for (place, ((name, value), field)) in values.iter().zip(&record.fields).enumerate()
                 {
                     json.extend((place > 0).then_some(b','));
-                    to_writer(&mut *json, name)?;
+                    to_writer(&mut *json, &self.name(name))?;
                     json.push(b':');
                     self.write(json, value, &field.schema)?;
                 }
@@ -108,7 +121,8 @@ impl Avro {
             (Value::Long(it), _) => to_writer(json, it)?,
             (Value::Float(it), _) => to_writer(json, it)?,
             (Value::Double(it), _) => to_writer(json, it)?,
-            (Value::String(it) | Value::Enum(_, it), _) => to_writer(json, it)?,
+            (Value::String(it), _) => to_writer(json, it)?,
+            (Value::Enum(_, it), _) => to_writer(json, &self.name(it))?,
             (Value::Uuid(it), _) => to_writer(json, it)?,
             (&Value::Date(it), _) => to_writer(json, &DAYS.time(it.into()))?,
             (&(Value::TimestampMillis(it) | Value::LocalTimestampMillis(it)), _) => {
@@ -132,7 +146,7 @@ impl Avro {
 
 /// Gives Debezium's times the logical types that Avro has for them. A strict reading also keeps the
 /// spelling of a UUID, and drops the defaults, which a reader never needs and writers do not check.
-fn adapted(schema: &str, is_strict: bool) -> Result<String> {
+fn adapted(schema: &str, is_strict: bool, names: &mut Option<Names>) -> Result<String> {
     fn mark(schema: &mut serde_json::Value, is_strict: bool) {
         let is_uuid = schema["type"] == "string" && schema["logicalType"] == "uuid";
         if let Some(parts) = schema.as_object_mut().filter(|_| is_strict) {
@@ -151,5 +165,6 @@ fn adapted(schema: &str, is_strict: bool) -> Result<String> {
     }
     let mut schema = serde_json::from_str(schema)?;
     mark(&mut schema, is_strict);
+    names.iter_mut().for_each(|it| it.escape(&mut schema, ""));
     Ok(schema.to_string())
 }

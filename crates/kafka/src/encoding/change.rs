@@ -180,10 +180,9 @@ impl Change {
         let name = TableName::of(source, matches!(self.does, Does::Truncate))?;
         let table = name.hash;
         self.table = Some(name);
-        let is_one_log = source.has("pos") || source.has("lsn");
-        let names =
-            if is_one_log { &["connector", "name"][..] } else { &["connector", "name", "db"] };
-        self.writer = hash_of(source, names, "");
+        let connector = source.text("connector")?.unwrap_or_default();
+        let has_own_log = ["sqlserver", "oracle", "db2"].contains(&&*connector);
+        self.writer = hash_of(source, if has_own_log { &["name", "db"] } else { &["name"] }, "");
         let part = source.text("snapshot")?.unwrap_or_default();
         self.origin = match Stamp::of(source) {
             _ if is_reading && part == "incremental" => Origin::Incremental,

@@ -126,7 +126,17 @@ impl KeyReader {
         let form = (!fields.is_empty()).then_some(form);
         let may_be_time =
             !types.is_known || form.as_ref().is_some_and(|it| it.1.contains("ZonedTimestamp"));
-        let respelt = with_shortest_times(&text).filter(|_| may_be_time);
+        let respelt = match avro {
+            _ if !may_be_time => None,
+            // Its text lacks any bytes, and a string's length comes before it.
+            Some(_) => with_shortest_times(
+                &String::from_iter(key[5..].iter().map(|&it| char::from(it))),
+                true,
+            ),
+            None => {
+                bare_key(key).and_then(|it| with_shortest_times(str::from_utf8(it).ok()?, false))
+            }
+        };
         Ok((form, respelt.map(|it| key_of(it.as_bytes())).transpose()?))
     }
 
@@ -213,15 +223,18 @@ fn kind_of(json: &str) -> &'static str {
 }
 
 /// `None` if it has no time. MySQL's snapshot writes `00.12Z` where its log writes `00.120Z`.
-fn with_shortest_times(key: &str) -> Option<Cow<'_, str>> {
+fn with_shortest_times(key: &str, has_lengths: bool) -> Option<String> {
     static TIME: LazyLock<Regex> = LazyLock::new(|| {
-        Regex::new(r"(T\d\d:\d\d:\d\d)(?:(\.\d*[1-9])0*|\.0+)?Z").expect("it is valid")
+        let time = r"(?s)(.?)(\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d)(?:(\.\d*[1-9])0*|\.0+)?Z";
+        Regex::new(time).expect("it is valid")
     });
-    (key.contains('Z') && TIME.is_match(key)).then(|| {
-        TIME.replace_all(key, |it: &Captures| {
-            format!("{}{}Z", &it[1], it.get(2).map_or("", |it| it.as_str()))
-        })
-    })
+    let shortest = |it: &Captures| {
+        let fraction = it.get(3).map_or("", |it| it.as_str());
+        format!("{}{}{fraction}Z", if has_lengths { "" } else { &it[1] }, &it[2])
+    };
+    let mark = if has_lengths { "avro" } else { "" };
+    (key.contains('Z') && TIME.is_match(key))
+        .then(|| format!("{mark}{}", TIME.replace_all(key, shortest)))
 }
 
 /// The names of its fields are left out, so that a column can be renamed.

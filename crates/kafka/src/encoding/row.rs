@@ -1,6 +1,9 @@
 //! Takes a row's fields out of a JSON object.
 
+use std::borrow::Cow;
+
 use anyhow::{Context, Result, bail, ensure};
+use smallvec::SmallVec;
 use tidewater::rows::Value;
 
 use super::connect::Types;
@@ -16,6 +19,9 @@ const UNAVAILABLE: &str = "__debezium_unavailable_value";
 /// The columns that name an account.
 const IDS: [&str; 3] = ["from", "to", "account"];
 
+/// How deep a mark of deletion is looked for, as over HTTP.
+const MOST_LEVELS: usize = 8;
+
 pub struct RowReader<'a, 'r> {
     pub rows: &'a mut Rows<'r>,
     pub columns: Columns<'a>,
@@ -28,7 +34,25 @@ impl RowReader<'_, '_> {
         let is_read =
             |name: &str| self.columns.names.iter().any(|it| it.eq_ignore_ascii_case(name));
         let others = row.fields().filter(|it| !is_read(it.0));
-        let pushed = self.rows.push(fields, others.map(|(name, json)| (name, value_of(json))));
+        let pushed = if self.dialect.is_typed() {
+            // That field has been judged already.
+            let mark = self
+                .dialect
+                .hints
+                .soft_deletes
+                .as_deref()
+                .and_then(|it| it.split(['!', '=']).next());
+            let mut plain = SmallVec::new();
+            for (name, json) in
+                others.filter(|it| !mark.is_some_and(|mark| mark.eq_ignore_ascii_case(it.0)))
+            {
+                let time = self.columns.types.time_named(name, json);
+                flatten(name.into(), time.map_or(json.into(), Cow::from), MOST_LEVELS, &mut plain);
+            }
+            self.rows.push(fields, plain.iter().map(|(name, json)| (&**name, value_of(json))))
+        } else {
+            self.rows.push(fields, others.map(|(name, json)| (name, value_of(json))))
+        };
         match pushed.is_err() && self.ids().any(|it| wrapped(&fields[it]).is_some()) {
             true => pushed.context(
                 "it has a negative id (if Debezium wrote that for MySQL's BIGINT UNSIGNED, give --unsigned-ids)",
@@ -127,6 +151,22 @@ impl RowReader<'_, '_> {
             }
         }
         Ok(())
+    }
+}
+
+/// Adds a field to the `plain` ones, or those of its object under their paths. A list says nothing of its row.
+fn flatten<'a>(
+    name: Cow<'a, str>,
+    json: Cow<'a, str>,
+    levels: usize,
+    plain: &mut SmallVec<[(Cow<'a, str>, Cow<'a, str>); 8]>,
+) {
+    if !json.starts_with(['{', '[']) {
+        plain.push((name, json));
+    } else if let Some(object) = serde_json::from_str::<Object>(&json).ok().filter(|_| levels > 0) {
+        for (inner, json) in object.fields() {
+            flatten(format!("{name}.{inner}").into(), json.to_owned().into(), levels - 1, plain);
+        }
     }
 }
 

@@ -10,8 +10,9 @@ use crate::formats::edition;
 
 /// In milliseconds. No two clocks or zones differ by more.
 const DAY: i64 = 86_400_000;
-/// Stands for when Debezium read a row, if its event does not say. It is in 2098.
-const SOME_DAY: i64 = 47_000 * DAY;
+/// Stands for when Debezium read a row, if its event does not say. It is in 2037.
+const SOME_DAY: i64 = 24_800 * DAY;
+const YEAR_2000: i64 = 10_957 * DAY;
 
 /// Debezium read the `row` at this time, or at 0 if that is unknown.
 pub fn is_deleted(row: &Object, read_at: i64, reader: &RowReader) -> Result<bool> {
@@ -42,14 +43,15 @@ pub fn is_deleted(row: &Object, read_at: i64, reader: &RowReader) -> Result<bool
     Ok(is_deleted)
 }
 
-/// Tables write "never" as any time that is far off, and a number without a type may be such a time.
+/// Tables write "never" as any time that is far off. In no unit is the number for such a time that of a recent one.
 fn may_mean_never(text: &str, read_at: i64) -> bool {
-    let past = 365 * DAY..(if read_at > 0 { read_at } else { SOME_DAY }).saturating_add(DAY);
-    match DateTime::parse_from_rfc3339(text) {
-        Ok(time) => !past.contains(&time.timestamp_millis()),
-        Err(_) => {
-            text.parse::<f64>().is_ok_and(|it| it != 0.0 && it != 1.0)
-                || text.starts_with(['+', '-'])
+    let now = (if read_at > 0 { read_at } else { SOME_DAY }).saturating_add(DAY);
+    match (DateTime::parse_from_rfc3339(text), text.parse::<f64>()) {
+        (Ok(time), _) => !(365 * DAY..now).contains(&time.timestamp_millis()),
+        (_, Ok(number)) => {
+            let is_recent = |unit: &f64| (YEAR_2000..now).contains(&((number * unit) as i64));
+            number != 0.0 && number != 1.0 && ![DAY as f64, 1e3, 1.0, 1e-3, 1e-6].iter().any(is_recent)
         }
+        _ => text.starts_with(['+', '-']),
     }
 }

@@ -6,7 +6,7 @@ use tidewater::{Fields, Invalid, Job, Row};
 
 use super::{Avro, Change, Decoder, Does, Schema, Schemas, first_format};
 use crate::faults::LeftOut;
-use crate::formats::{Dialect, FIRST_FORMAT, FORMAT, STRICT_FORMAT};
+use crate::formats::{Dialect, FIRST_FORMAT, FORMAT, STRICT_FORMAT, TYPED_FORMAT};
 use crate::input::Rows;
 use crate::mapping::Hints;
 
@@ -241,7 +241,12 @@ fn avro_is_read_by_its_logical_types_and_only_if_it_fits_its_schema() {
     let event = r#"{"type":"record","name":"Event","fields":[
         {"name":"after","type":["null","Note"]},{"name":"op","type":"string"}]}"#;
     let read = |value| {
-        read_as(false, "notes", Some(Avro::new(event, &[note.into()], false).unwrap()), value)
+        read_as(
+            false,
+            "notes",
+            Some(Avro::new(event, &[note.into()], STRICT_FORMAT - 1).unwrap()),
+            value,
+        )
     };
     let value = b"\0\0\0\0\x07\x02\x04\x01\x00\x06\x02c\0";
     let whole = value.len() - 1;
@@ -309,7 +314,7 @@ fn an_update_whose_old_pair_is_not_shown_needs_a_word_but_an_old_round_keeps_its
 #[test]
 fn the_fields_of_a_key_are_known_in_every_encoding_and_a_binary_one_is_refused() {
     let avro = r#"{"type":"record","name":"Key","fields":[{"name":"tenant","type":"int"},{"name":"id","type":"int"}]}"#;
-    let avro = Schema::Avro(Avro::new(avro, &[], true).unwrap().into());
+    let avro = Schema::Avro(Avro::new(avro, &[], FORMAT).unwrap().into());
     let schemas = Schemas::from([(7, Arc::new(avro)), (8, Arc::new(Schema::Unknown))]);
     let (names, dialect) = (["from", "to", "delta"].map(String::from), today(&NO_HINTS));
     for (key, fields) in [
@@ -340,8 +345,10 @@ fn ids_keep_their_spelling_but_an_old_round_keeps_its_rows() {
         {"name":"text","type":{"type":"string","logicalType":"uuid"}},{"name":"at","type":"string"}]}"#;
     let id = "0F3A9C7E-52B1-4D8A-9E6C-AB12CD34EF56";
     for (is_strict, spelled) in [(true, id.to_owned()), (false, id.to_lowercase())] {
-        let (avro, value) =
-            (Avro::new(schema, &[], is_strict).ok(), format!("\0\0\0\0\x07\x48{id}\x02b"));
+        let (avro, value) = (
+            Avro::new(schema, &[], if is_strict { FORMAT } else { STRICT_FORMAT - 1 }).ok(),
+            format!("\0\0\0\0\x07\x48{id}\x02b"),
+        );
         assert_eq!(read_as(is_strict, "notes", avro, value.as_bytes()).0, spelled + ",b\n");
     }
 }
@@ -462,7 +469,8 @@ fn an_update_may_prolong_a_sighting_that_has_no_key_but_not_move_it() {
 fn a_keyed_row_that_is_null_marked_or_unreadable_takes_back_its_old_link() {
     for (row, mark, links, cause) in [
         (r#""to":2,"deleted_at":null"#, Some("deleted_at"), true, ""),
-        (r#""to":2,"deleted_at":5"#, Some("deleted_at"), false, ""),
+        (r#""to":2,"deleted_at":1748736000000"#, Some("deleted_at"), false, ""),
+        (r#""to":2,"deleted_at":5"#, Some("deleted_at"), false, "deleted_at!=VALUE"),
         (r#""to":2,"is_active":false"#, Some("is_active"), false, ""),
         (r#""to":2,"archived":true"#, Some("archived"), false, ""),
         (r#""to":2,"state":"open""#, Some("state=shut"), true, ""),
@@ -506,4 +514,28 @@ fn a_key_is_the_same_whatever_its_schema_and_its_columns_name() {
         assert_eq!(key_of(key), key_of(r#"{"id":12}"#));
     }
     assert_ne!(key_of(r#"{"a":1,"b":2}"#), key_of("12"));
+}
+
+#[test]
+fn a_schema_is_read_though_only_java_takes_its_names() {
+    let schema = r#"{"type": "error", "name": "Note", "namespace": "my-shop.1st", "doc": null, "aliases": ["note-v1"], "fields": [
+        {"name": "text", "type": {"type": "enum", "name": "Colour", "namespace": "", "symbols": ["GRÜN", "x_x41"]}},
+        {"name": "größe", "aliases": ["at"], "type": ["null", {"type": "array", "items": "Note"}]},
+        {"name": "at", "type": "Colour"}]}"#;
+    assert!(Avro::new(schema, &[], TYPED_FORMAT - 1).is_err());
+    let (lines, read) = read("notes", Avro::new(schema, &[], FORMAT).ok(), b"\0\0\0\0\x07\0\0\x02");
+    assert_eq!((&*lines, read.is_ok()), ("GRÜN,x_x41\n", true));
+}
+
+#[test]
+fn a_mark_of_deletion_is_found_within_an_object_and_a_list_is_none() {
+    for (more, is_read) in [
+        (r#""meta": {"deleted": true}"#, false),
+        (r#""_metadata": {"change": {"op": "delete"}}"#, false),
+        (r#""meta": {"deleted": false}"#, true),
+        (r#""removed_items": []"#, true),
+    ] {
+        let value = format!(r#"{{"from": 1, "to": 2, "delta": 1, {more}}}"#);
+        assert_eq!(outcome(value.as_bytes()).1.is_ok(), is_read, "{more}");
+    }
 }

@@ -118,3 +118,20 @@ fn a_record_waits_four_polls_for_another_with_its_timestamp() {
     });
     assert_eq!(Vec::from_iter(taken), [0, 0, 0, 0, 0, 2]);
 }
+
+#[test]
+fn no_link_passes_an_unlink_of_its_millisecond_though_they_fill_several_batches() {
+    let (mut links, mut unlinks) = (Queue::default(), Queue { leads: true, ..Queue::default() });
+    [&mut links, &mut unlinks].iter_mut().for_each(|it| it.note_end(100, 1));
+    links.extend(Vec::from_iter((0..100).map(|it| Record::at(it, 7))), 1);
+    let mut taken = [0; 2];
+    for poll in 1..100 {
+        let next = unlinks.next();
+        unlinks.extend(Vec::from_iter((next..100).take(3).map(|it| Record::at(it, 7))), poll);
+        let counts = cut(&mut [&mut links, &mut unlinks], poll, MOST);
+        taken =
+            [taken[0] + links.take(counts[0]).0.len(), taken[1] + unlinks.take(counts[1]).0.len()];
+        assert!(taken[0] == 0 || taken[1] == 100);
+    }
+    assert_eq!(taken, [100; 2]);
+}

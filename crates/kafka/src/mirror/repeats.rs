@@ -137,6 +137,10 @@ impl Mark {
         // A MySQL transaction can make the very same change twice.
         let is_first = identity.contents == first && (is_interrupted || !stamp.is_of_mysql);
         let mut again = match self.again {
+            // Nothing shows where it has begun this time. To apply too much does no lasting harm.
+            Some(it) if it.count > 0 && is_interrupted && step == run.last && !is_first && !is_last => {
+                return Verdict::New(None);
+            }
             Some(it) if !is_first && step >= it.last => it,
             Some(_) => Run::default(),
             None if is_first || is_over => Run::default(),
@@ -161,7 +165,7 @@ impl Mark {
             self.again = None;
         } else if is_last {
             self.again = None;
-        } else if again.count > run.count && !(run.first..=run.last).contains(&step) {
+        } else if again.has_overshot(run, stamp.steps) {
             return Verdict::New(Some(Doubt::UnprovenRepeat));
         } else {
             self.again = Some(again);
@@ -194,6 +198,16 @@ impl Run {
             last: step,
             read_at,
         };
+    }
+
+    /// Whether it has gone beyond the `original` that it was taken to repeat.
+    fn has_overshot(&self, original: Self, steps: Steps) -> bool {
+        let is_longer = self.count > original.count;
+        match steps {
+            Steps::Rise => self.last > original.last,
+            Steps::MayFall => is_longer && self.last > original.last,
+            Steps::OfOneServer => is_longer && !(original.first..original.last).contains(&self.last),
+        }
     }
 
     /// Whether Debezium may have restarted since the last, or its producer have sent some again.

@@ -141,9 +141,10 @@ impl Stream {
     }
 
     /// Whether a snapshot's `row` shows that the database was put back, and its clock too.
-    pub fn is_put_back(&self, row @ Reading { began, .. }: Reading) -> bool {
+    pub fn is_put_back(&self, row @ Reading { began, .. }: Reading, read_at: i64) -> bool {
         let is_ahead = |it: Point| {
-            it.log == began.log && it.commit > Position(began.reach) && it.time > began.time
+            let is_later = it.commit > Position(began.reach) && it.time > began.time;
+ it.log == began.log && is_later && it.read_at <= read_at
         };
         self.snapshots.position_of(row).is_none() && self.points().any(is_ahead)
     }

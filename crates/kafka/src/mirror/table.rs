@@ -177,7 +177,7 @@ impl Table {
         if self.ended.is_some_and(|(id, _, then)| id == row.id && then < read_at) {
             stream.forget_snapshot(row);
         }
-        if stream.is_put_back(row) {
+        if stream.is_put_back(row, read_at) {
             stream.forget_marks();
             self.truncations.clear();
         }

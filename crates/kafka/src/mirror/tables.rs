@@ -66,7 +66,7 @@ impl Tables {
             }
             let index = match &change.table {
                 Some(name) if gone.contains(&name.hash) => continue,
-                Some(name) => self.find(name, hints)?,
+                Some(name) => self.find(name, change, hints)?,
                 None => 0,
             };
             touched.insert(index);
@@ -87,12 +87,14 @@ impl Tables {
     }
 
     /// The index of the table with this `name`.
-    fn find(&mut self, name: &TableName, hints: &Hints) -> Result<usize> {
+    fn find(&mut self, name: &TableName, change: &Change, hints: &Hints) -> Result<usize> {
         let with = |hash| self.tables.iter().position(|it| it.names.contains(&hash));
         if let Some(index) = with(name.hash).or_else(|| with(name.folded?)) {
             return Ok(index);
         }
-        let is_alone = self.tables.len() == 1 && !self.tables[0].names.is_empty();
+        // Debezium's router can put the table's name in each key, which a new name then changes.
+        let is_in_key = change.key_fields.as_ref().is_some_and(|it| it.contains("__dbz__"));
+        let is_alone = self.tables.len() == 1 && !self.tables[0].names.is_empty() && !is_in_key;
         if !self.has_named || is_alone && hints.renamed_table.contains(&name.text) {
             self.has_named = true;
             self.tables[0].names.extend(name.folded.into_iter().chain([name.hash]));

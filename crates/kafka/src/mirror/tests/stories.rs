@@ -253,7 +253,7 @@ fn a_transaction_that_another_server_repeats_shows_no_old_row() {
         for (step, (op, to)) in (0..3).zip(changes) {
             cluster.take(0, 1, &event(op, to, &at(1, 100 + step), 1));
         }
-        let step = |(step, (op, to))| {
+        let step = |(step, (op, to)): (u64, _)| {
             cluster.take(0, 1, &event(op, to, &at(file, first + step), 20_000));
             cluster.accounts()
         };

@@ -277,7 +277,7 @@ fn a_connector_of_format_6_goes_on_and_a_snapshot_brings_back_what_it_lost() {
     }
 }
 
-/// The digest is that of release 0.6's code.
+/// `seeded_debezium.py` compares that code with the release itself.
 #[test]
 fn a_round_of_format_6_gives_the_batch_that_it_gave_then() {
     let sent = String::from_iter((0..40).map(|seed| {
@@ -285,5 +285,5 @@ fn a_round_of_format_6_gives_the_batch_that_it_gave_then() {
         world.run(330, true);
         world.cluster.sent
     }));
-    assert_eq!(SipHasher13::new().hash(sent.as_bytes()), 0);
+    assert_eq!(SipHasher13::new().hash(sent.as_bytes()), 12_566_643_069_060_580_497);
 }

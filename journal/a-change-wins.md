@@ -1,0 +1,56 @@
+# A change wins unless it is shown to be a repeat
+
+**The real machine.** Versions rise along each partition, so no position or time of a database can lose a row. Repeats
+are left out by the connector, which then checks that they were repeats.
+
+## The problem
+
+[Release 0.6](debezium-versions.md) made a version out of a change's place in the database's log. An independent test
+with a real Debezium lost rows in three ways, in plain use. Each came from a belief about a database: that an `lsn` does
+not fall between two changes of a row, that a time is a commit's, and that a transaction is small. Our own test had given
+each writer its own keys.
+
+## Options
+
+These were decided by what can go wrong. Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Mend the three beliefs | The next wrong one would lose rows in silence too. |
+| The record's offset alone | Each crash of Debezium brings deleted links back for a while. |
+| Debezium's own clock as the version | A truncation and its neighbours can share a millisecond, and a worker's clock can step back. |
+| A count alone, and a stop at a truncation that later rows have passed | With `LogAppendTime`, a poll can fall between the two, so `truncate; insert` would sometimes stop the connector. |
+| A source for each partition, with its own floors | The rows of release 0.6 are in one source, and keys move when partitions are added. |
+| **A count along each partition, and a mark at its last change** | Chosen. |
+
+## The rule
+
+A partition's mark is the last change that it applied from one log. A change is left out if it is behind the mark in the
+order of commits, and has no later time. Debezium repeats without gaps, so the mark's own change must then come again.
+If a new change comes first, the connector stops, since it may have left out too much. So a wrong belief now ends in a
+stop, or in an old row for a while, and not in a silent loss. The stop comes only with that partition's next new change.
+
+Three things are left of the old design, and none can order two changes of one key:
+
+- **The ruler.** A truncation has no key, so later rows can pass it in other partitions. Its floor must then lie between
+  versions that have been sent. So a version's high bits are the highest place that its partition has had.
+- **A snapshot's position,** which is its floor.
+- **The horizon,** without which the cluster would keep each deleted key. It is a version that has been given.
+
+The old code stays in `mirror/sixth`, since a restored cluster needs the old rounds' very batches. A connector of that
+format goes on above its highest version, and its partitions' reaches become marks.
+
+## What Debezium's source showed
+
+- PostgreSQL's `sequence` begins with the commit before, which after a restart comes from the saved position. It can be
+  stale or null, so two transactions can show the same one. `txId` tells them apart.
+- SQL Server's `change_lsn` can fall within a transaction. A fall counts as a repeat only after a pause, or by `command_id`.
+- A replica that applies transactions side by side can log GTIDs out of order. That is from what is known of MySQL, and
+  was not run. A lower GTID counts as new if Debezium read it straight on.
+
+## What is not solved
+
+A blocking snapshot reads the table later than the place at which the stream paused, and the changes in between follow
+it. A row can so show its newest value, an older one, and the newest again. To leave those changes out would take proof
+that the snapshot has them. A commit's time is none, since a commit that waits for a replica is logged and not yet
+visible.
