@@ -91,7 +91,7 @@ def look(site: Site) -> tuple[int, set[Pair]]:
 
 
 def read_all(topic: Topic, count: int) -> list[tuple[int, int, bytes | None, bytes | None]]:
-    with contextlib.closing(kafka.KafkaConsumer(bootstrap_servers=topic.broker.address)) as consumer:
+    with contextlib.closing(kafka.KafkaConsumer(bootstrap_servers=topic.broker.address, check_crcs=False)) as consumer:
         consumer.assign(partitions := [kafka.TopicPartition(topic.name, it) for it in range(count)])
         consumer.seek_to_beginning()
         ends, found = consumer.end_offsets(partitions), []
@@ -100,6 +100,7 @@ def read_all(topic: Topic, count: int) -> list[tuple[int, int, bytes | None, byt
     return found
 
 
+@pytest.mark.timeout(900)
 @pytest.mark.parametrize("seed", SEEDS)
 def test_the_links_follow_a_table_through_a_storm(
     seed: int, sites: Callable[..., Site], broker: Broker, tmp_path: Path

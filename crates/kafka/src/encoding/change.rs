@@ -5,7 +5,7 @@ use std::hash::Hasher;
 use anyhow::{Context, Result, bail, ensure};
 use siphasher::sip::SipHasher13;
 
-use super::key::{Key, KeyForm, key_of};
+use super::key::{Key, KeyFacts, key_of};
 use super::object::{Object, bare_key};
 use super::row::RowReader;
 use super::stamp::{Stamp, Steps, hash_of};
@@ -32,9 +32,7 @@ pub struct Change {
     pub read_at_ns: i64,
     /// The names in its key, if that has any.
     pub key_fields: Option<String>,
-    pub key_form: Option<KeyForm>,
-    /// Its key, if Debezium has several spellings for that.
-    pub true_key: Option<Key>,
+    pub key: KeyFacts,
 }
 
 /// Hashes that a change shares with its repeat.
@@ -108,21 +106,10 @@ impl Change {
     }
 
     fn unplaced(does: Does) -> Self {
-        let (table, key_fields, key_form, true_key) = Default::default();
+        let (table, key_fields, key) = Default::default();
         let (writer, identity, read_at, read_at_ns) = Default::default();
         let origin = Origin::Unplaced;
-        Self {
-            does,
-            origin,
-            table,
-            writer,
-            identity,
-            read_at,
-            read_at_ns,
-            key_fields,
-            key_form,
-            true_key,
-        }
+        Self { does, origin, table, writer, identity, read_at, read_at_ns, key_fields, key }
     }
 
     /// Comes with an error if its new row cannot be read. It then only takes back the old one.

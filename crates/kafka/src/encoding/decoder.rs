@@ -153,7 +153,7 @@ impl<'a> Decoder<'a, '_> {
             if self.dialect.is_typed()
                 && let Ok(key) = self.keys.read(outer.key, self.avro_of(outer.key), None)
             {
-                (change.key_form, change.true_key) = key;
+                change.key = key;
             }
             self.change = Some(change);
             return Ok(());
@@ -240,8 +240,7 @@ impl<'a> Decoder<'a, '_> {
             if self.dialect.is_typed() && !matches!(change.does, Does::Truncate) {
                 let columns = Columns { names, delta, types, key };
                 let row = Row { record: object, is_event, columns, hints: self.dialect.hints };
-                (change.key_form, change.true_key) =
-                    self.keys.read(key, self.avro_of(key), Some(row))?;
+                change.key = self.keys.read(key, self.avro_of(key), Some(row))?;
             }
             self.change = Some(change);
             return read;

@@ -33,6 +33,25 @@ pub type Key = [u8; 16];
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct KeyForm(String, String);
 
+/// What a key shows beyond its bytes. Format 6 read none of it.
+#[derive(Default)]
+pub struct KeyFacts {
+    pub form: Option<KeyForm>,
+    /// Its hash, if Debezium has several spellings for it.
+    pub true_key: Option<Key>,
+    pub filler: Option<Filler>,
+}
+
+/// A key has a value such as 0, which Debezium also writes for one that was not logged.
+#[derive(Clone, Copy)]
+pub enum Filler {
+    /// It is a row's own.
+    Real,
+    /// It is a delete's. Its old row has other values, which are defaults unless they were logged in its place. These
+    /// are hashes of their names, and of them.
+    Beside(u64, u64),
+}
+
 /// The record that a key came with.
 pub struct Row<'a, 'o> {
     pub record: &'a Object<'o>,
@@ -84,13 +103,8 @@ impl fmt::Display for KeyForm {
 }
 
 impl KeyReader {
-    /// The form of a `key`, which may be in `avro`, and its hash if it has several spellings. Fails unless it names its `row`.
-    pub fn read(
-        &mut self,
-        key: &[u8],
-        avro: Option<&Avro>,
-        row: Option<Row>,
-    ) -> Result<(Option<KeyForm>, Option<Key>)> {
+    /// The `key` may be in `avro`. Fails unless it names its `row`.
+    pub fn read(&mut self, key: &[u8], avro: Option<&Avro>, row: Option<Row>) -> Result<KeyFacts> {
         let (text, types, encoding) = match avro {
             Some(avro) => (Cow::from(avro.to_text(&key[5..])?), &avro.types, "avro-"),
             None => {
@@ -109,9 +123,8 @@ impl KeyReader {
             _ => Vec::new(),
         };
         let is_struct = text.starts_with("Struct{");
-        if let Some(row) = row {
-            row.vouch_for(&fields, is_struct.then_some(&text))?;
-        }
+        let filler =
+            row.map_or(Ok(None), |it| it.vouch_for(&fields, is_struct.then_some(&text)))?;
         let mut form = KeyForm(String::new(), String::new());
         for (place, &(name, json)) in fields.iter().enumerate() {
             let (comma, logical) = (if place > 0 { "," } else { "" }, types.logical(name));
@@ -137,7 +150,8 @@ impl KeyReader {
                 bare_key(key).and_then(|it| with_shortest_times(str::from_utf8(it).ok()?, false))
             }
         };
-        Ok((form, respelt.map(|it| key_of(it.as_bytes())).transpose()?))
+        let true_key = respelt.map(|it| key_of(it.as_bytes())).transpose()?;
+        Ok(KeyFacts { form, true_key, filler })
     }
 
     fn types_of(&mut self, key: &[u8]) -> &Types {
@@ -155,13 +169,18 @@ impl KeyReader {
 
 impl Row<'_, '_> {
     /// Fails unless these `fields` of a key are its own. They may be out of the text of a `Struct{…}`.
-    fn vouch_for(&self, fields: &[(&str, &str)], of_struct: Option<&str>) -> Result<()> {
+    fn vouch_for(
+        &self,
+        fields: &[(&str, &str)],
+        of_struct: Option<&str>,
+    ) -> Result<Option<Filler>> {
         let is_delete = self.is_event && self.record.field("op")? == "d";
         let side = if is_delete { "before" } else { "after" };
-        let Some(text) = self.record.text(side)?.filter(|_| self.is_event) else { return Ok(()) };
-        let Ok(row) = serde_json::from_str::<Object>(&text) else { return Ok(()) };
+        let Some(text) = self.record.text(side)?.filter(|_| self.is_event) else { return Ok(None) };
+        let Ok(row) = serde_json::from_str::<Object>(&text) else { return Ok(None) };
+        let has_filler = fields.iter().any(|it| self.is_filler(*it));
         if is_delete {
-            return self.refuse_unlogged(fields, &row);
+            return if has_filler { self.refuse_unlogged(fields, &row) } else { Ok(None) };
         }
         for &(name, value) in
             fields.iter().filter(|it| !self.hints.ignore.iter().any(|word| word == it.0))
@@ -187,28 +206,31 @@ impl Row<'_, '_> {
                 );
             }
         }
-        Ok(())
+        Ok(has_filler.then_some(Filler::Real))
     }
 
     /// PostgreSQL logs only the columns of a table's replica identity, and Debezium fills in the rest, even in the key.
-    fn refuse_unlogged(&self, fields: &[(&str, &str)], old: &Object) -> Result<()> {
-        let is_filler = |&(name, json): &(&str, &str)| {
-            json == "null" || self.columns.is_filler(name, json.trim_matches('"'))
-        };
-        if self.hints.whole_old_rows || !fields.iter().any(is_filler) {
-            return Ok(());
-        }
+    fn refuse_unlogged(&self, fields: &[(&str, &str)], old: &Object) -> Result<Option<Filler>> {
         let source =
             self.record.json("source")?.and_then(|it| serde_json::from_str::<Object>(it).ok());
         let is_postgres =
             source.is_some_and(|it| it.field("connector").is_ok_and(|it| it == "postgresql"));
-        let mut others = old.fields().filter(|it| fields.iter().all(|key| key.0 != it.0));
-        ensure!(
-            !is_postgres
-                || others.all(|it| is_filler(&it) || ["[]", "{}", "0.0", "\"{}\""].contains(&it.1)),
-            UNLOGGED
-        );
-        Ok(())
+        let others = old.fields().filter(|it| fields.iter().all(|key| key.0 != it.0));
+        let (names, values): (Vec<_>, Vec<_>) = others.filter(|it| !self.is_filler(*it)).collect();
+        if self.hints.whole_old_rows || !is_postgres || names.is_empty() {
+            return Ok(None);
+        }
+        let is_read =
+            |name: &&str| self.columns.names.iter().any(|it| it.eq_ignore_ascii_case(name));
+        ensure!(!names.iter().any(is_read), UNLOGGED);
+        let [names, values] =
+            [names, values].map(|it| SipHasher13::new().hash(it.join(",").as_bytes()).h1);
+        Ok(Some(Filler::Beside(names, values)))
+    }
+
+    fn is_filler(&self, (name, json): (&str, &str)) -> bool {
+        let text = json.trim_matches('"');
+        json == "null" || ["[]", "{}", "0.0"].contains(&text) || self.columns.is_filler(name, text)
     }
 }
 

@@ -50,7 +50,9 @@ fn may_mean_never(text: &str, read_at: i64) -> bool {
         (Ok(time), _) => !(365 * DAY..now).contains(&time.timestamp_millis()),
         (_, Ok(number)) => {
             let is_recent = |unit: &f64| (YEAR_2000..now).contains(&((number * unit) as i64));
-            number != 0.0 && number != 1.0 && ![DAY as f64, 1e3, 1.0, 1e-3, 1e-6].iter().any(is_recent)
+            number != 0.0
+                && number != 1.0
+                && ![DAY as f64, 1e3, 1.0, 1e-3, 1e-6].iter().any(is_recent)
         }
         _ => text.starts_with(['+', '-']),
     }

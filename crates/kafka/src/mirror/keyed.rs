@@ -37,6 +37,10 @@ pub enum Doubt {
         "another MySQL server has taken up a transaction in its middle, so its repeats cannot be told from its rest"
     )]
     SplitTransaction,
+    #[error(
+        "this delete's key may be made up, as it is under REPLICA IDENTITY USING INDEX (set REPLICA IDENTITY DEFAULT, or give --whole-old-rows if the table has FULL)"
+    )]
+    UnloggedKey,
 }
 
 impl Keyed {

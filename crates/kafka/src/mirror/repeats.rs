@@ -138,7 +138,9 @@ impl Mark {
         let is_first = identity.contents == first && (is_interrupted || !stamp.is_of_mysql);
         let mut again = match self.again {
             // Nothing shows where it has begun this time. To apply too much does no lasting harm.
-            Some(it) if it.count > 0 && is_interrupted && step == run.last && !is_first && !is_last => {
+            Some(it)
+                if it.count > 0 && is_interrupted && step >= run.last && !is_first && !is_last =>
+            {
                 return Verdict::New(None);
             }
             Some(it) if !is_first && step >= it.last => it,
@@ -206,7 +208,9 @@ impl Run {
         match steps {
             Steps::Rise => self.last > original.last,
             Steps::MayFall => is_longer && self.last > original.last,
-            Steps::OfOneServer => is_longer && !(original.first..original.last).contains(&self.last),
+            Steps::OfOneServer => {
+                is_longer && !(original.first..original.last).contains(&self.last)
+            }
         }
     }
 

@@ -3,12 +3,12 @@
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
-use super::keyed::{Keyed, NO_PAIR};
+use super::keyed::{Doubt, Keyed, NO_PAIR};
 use super::position::{Position, remember};
 use super::repeats::Verdict;
 use super::ruler::Point;
 use super::stream::Stream;
-use crate::encoding::{Change, Does, KeyForm, Origin, Reading};
+use crate::encoding::{Change, Does, Filler, KeyForm, Origin, Reading};
 use crate::record::Found;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -24,6 +24,9 @@ pub struct Table {
     keys: Vec<KeyForm>,
     /// Whether it may have rows of format 6, whose keys are as Debezium spelt them.
     is_inherited: bool,
+    /// Whether a row may have had a key such as 0, and what stood beside the last delete of one.
+    has_filler_key: bool,
+    beside_filler: Option<(u64, u64)>,
     /// No row of it stands below this.
     lowest: Option<Position>,
     /// The last from each log, and the floor of the very last.
@@ -56,6 +59,7 @@ impl Table {
         Self {
             keys: fields.map(KeyForm::untyped).collect(),
             is_inherited: true,
+            has_filler_key: true,
             lowest: Some(Position(0)),
             truncations: truncation.into_iter().collect(),
             ..self
@@ -82,16 +86,19 @@ impl Table {
         if is_truncated {
             return Ok(());
         }
-        if let Some(form) = &change.key_form {
+        if let Some(form) = &change.key.form {
             self.note_key(form, new_key)?;
+        }
+        if change.key.filler.is_some_and(|it| self.may_be_made_up(it)) {
+            out.keyed.doubts.push((found, Doubt::UnloggedKey));
         }
         let version = out.stream.next(found.partition, change, self.truncated)?;
         let lowest = self.lowest.into_iter().fold(Position::of(version), Position::min);
         self.lowest = Some(lowest);
-        if self.is_inherited && change.true_key.is_some_and(|it| it != *key) {
+        if self.is_inherited && change.key.true_key.is_some_and(|it| it != *key) {
             out.keyed.write((out.source, self.suffix), (key, version, "delete"), NO_PAIR)?;
         }
-        let key = change.true_key.as_ref().unwrap_or(key);
+        let key = change.key.true_key.as_ref().unwrap_or(key);
         out.keyed.write((out.source, self.suffix), (key, version, op), cells)?;
 
         // The rows that a snapshot lacks were deleted unseen.
@@ -100,7 +107,7 @@ impl Table {
             Some(Ok(floor)) => {
                 self.ended = Some((row.id, found.partition, change.read_at_ns));
                 self.waiting = self.waiting.max(Some(floor));
-                self.keys.retain(|it| change.key_form.as_ref().is_none_or(|now| it.admits(now)));
+                self.keys.retain(|it| change.key.form.as_ref().is_none_or(|now| it.admits(now)));
                 // If no row can lie below it, there is nothing to wait for.
                 self.release(floor <= lowest, 0..usize::MAX, out)?;
             }
@@ -181,6 +188,16 @@ impl Table {
             stream.forget_marks();
             self.truncations.clear();
         }
+    }
+
+    /// A default is the same in each delete, and the key of a real one was some row's.
+    fn may_be_made_up(&mut self, filler: Filler) -> bool {
+        let Filler::Beside(names, values) = filler else {
+            self.has_filler_key = true;
+            return false;
+        };
+        let last = self.beside_filler.replace((names, values));
+        !self.has_filler_key || last.is_some_and(|it| it.0 == names && it.1 != values)
     }
 
     /// Under another key, a change would leave its row's old link. An operator may have named that `new_key`.

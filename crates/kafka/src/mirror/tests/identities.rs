@@ -3,6 +3,7 @@
 use serde_json::{Value, json};
 
 use super::cluster::{Cluster, event};
+use crate::mirror::Doubt;
 
 fn of(table: &str, place: u64, part: &str) -> Value {
     json!({"connector": "mysql", "name": "shop", "db": "pay", "table": table, "file": "bin.1", "pos": place, "snapshot": part})
@@ -96,9 +97,9 @@ fn a_key_of_another_type_or_encoding_stops_the_connector() {
 #[test]
 fn a_key_that_does_not_name_its_row_stops_the_connector() {
     let insert = |id: Value| json!({"op": "c", "after": {"id": id, "from": 0, "to": 1}, "source": of("links", 1, "")});
-    let delete = |code| {
+    let delete = |to: Value, code| {
         let source = json!({"connector": "postgresql", "lsn": 1});
-        json!({"op": "d", "before": {"id": 0, "from": null, "to": null, "code": code}, "source": source})
+        json!({"op": "d", "before": {"id": 0, "from": null, "to": to, "code": code}, "source": source})
     };
     for (key, event, cause) in [
         (
@@ -112,12 +113,22 @@ fn a_key_that_does_not_name_its_row_stops_the_connector() {
             "its row has",
         ),
         (r#"{"id":1}"#, insert(2.into()), "its row has"),
-        (r#"{"id":0}"#, delete(11), "USING INDEX"),
+        (r#"{"id":0}"#, delete(5.into(), 0), "USING INDEX"),
     ] {
         assert!(refusal(&mut Cluster::new(), key, &event).contains(cause), "{key}");
     }
-    for (key, event) in [("Struct{id=a,b}", insert("a,b".into())), (r#"{"id":0}"#, delete(0))] {
+    for (key, event) in
+        [("Struct{id=a,b}", insert("a,b".into())), (r#"{"id":0}"#, delete(Value::Null, 0))]
+    {
         Cluster::new().try_take(0, key, &event).unwrap();
+    }
+    // Without a schema, 11 may be a default.
+    for (id, codes, doubts) in [(1, &[11][..], 1), (0, &[11, 11], 0), (0, &[11, 12], 1)] {
+        let (mut cluster, mut row) = (Cluster::new(), insert(id.into()));
+        row["source"] = delete(Value::Null, 0)["source"].clone();
+        cluster.take(0, id, &row);
+        codes.iter().for_each(|&it| cluster.take(0, 0, &delete(Value::Null, it)));
+        assert_eq!(cluster.doubts, vec![Doubt::UnloggedKey; doubts]);
     }
 }
 
@@ -142,9 +153,14 @@ fn a_mark_of_deletion_is_read_by_its_type_and_a_far_time_is_never_guessed() {
     );
     assert_eq!(linked("valid_to", Some("Date"), (-719_162).into()), Some(true));
     assert_eq!(linked("valid_to", Some("MicroTimestamp"), then.into()), Some(false));
-    for value in
-        [never.into(), then.into(), "2999-12-31T00:00:00Z".into(), "1900-01-01T00:00:00Z".into()]
-    {
+    assert_eq!(linked("valid_to", None, then.into()), Some(false));
+    for value in [
+        never.into(),
+        (never / 1000).into(),
+        99_991_231.into(),
+        "2999-12-31T00:00:00Z".into(),
+        "1900-01-01T00:00:00Z".into(),
+    ] {
         assert_eq!(linked("valid_to", None, value), None);
     }
     assert_eq!(linked(&format!("valid_to!={never}"), None, never.into()), Some(true));
