@@ -79,7 +79,9 @@ class MySql(Postgres):
     def start(self) -> None:
         places = [f"--port={self.port}", "--bind-address=127.0.0.1", f"--socket={self.folder}/socket", "--mysqlx=OFF"]
         log = [f"--server-id={self.server_id}", f"--gtid-mode={self.gtids}", "--enforce-gtid-consistency"]
-        self.process = subprocess.Popen([*self.server, *places, *log, "--sync-binlog=0", "--innodb-flush-log-at-trx-commit=2"])
+        self.process = subprocess.Popen(
+            [*self.server, *places, *log, "--sync-binlog=0", "--innodb-flush-log-at-trx-commit=2"]
+        )
         eventually(lambda: subprocess.run(self.client("mysql"), input=b"select 1", capture_output=True).returncode == 0)
 
     def stop(self) -> None:

@@ -34,7 +34,9 @@ class Record:
         for value, partition, offset, key in sorted(found, key=lambda it: it[0]["ts_ns"]):
             source, after, op = value["source"], value["after"], value["op"]
             pair = after and (after["payer"], after["payee"])
-            event = Event(value["ts_ns"], partition, offset, key and bare(key)["id"], pair, op, source["snapshot"] or "")
+            event = Event(
+                value["ts_ns"], partition, offset, key and bare(key)["id"], pair, op, source["snapshot"] or ""
+            )
             name = (*map(source.get, PLACE), op, event.key, pair)
             if op == "r" or name not in seen:
                 self.events.append(event)

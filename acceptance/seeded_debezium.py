@@ -2,8 +2,8 @@
 
     SEEDS=0:20 DEBEZIUM_JARS=/tmp/debezium acceptance/run -o python_files=seeded_debezium.py
 
-Sessions race for the same keys, hold locks, and write large transactions, while Debezium and the connector crash. In the
-end the links must equal the table, and each epoch that was looked at must have had the rows of its offsets.
+Sessions race for the same keys, hold locks, and write large transactions, while Debezium and the connector crash. In
+the end the links must equal the table, and each epoch that was looked at must have had the rows of its offsets.
 """
 
 import contextlib
@@ -37,7 +37,9 @@ class Storm:
         self.is_postgres = type(database) is Postgres
         # No pair is used twice.
         self.payees = itertools.count(10**6, 2 * LARGE)
-        database.sql("create table numbers (i int); insert into numbers values " + ",".join(map("({})".format, range(LARGE))))
+        database.sql(
+            "create table numbers (i int); insert into numbers values " + ",".join(map("({})".format, range(LARGE)))
+        )
 
     def statement(self, dice: random.Random) -> str:
         key, payee = dice.randrange(KEYS if dice.random() < 0.5 else 8), next(self.payees)
@@ -57,10 +59,14 @@ class Storm:
     def session(self, number: int) -> None:
         """A statement may fail, for a key that is taken or a deadlock."""
         dice = random.Random(self.seed * SESSIONS + number)
-        client = [it for it in self.database.client(None) if "ON_ERROR" not in it] + ["--force"] * (not self.is_postgres)
+        client = [it for it in self.database.client(None) if "ON_ERROR" not in it] + ["--force"] * (
+            not self.is_postgres
+        )
         while not self.is_over.wait(0.1):
             sizes = [dice.choice([1, 1, 2, 5]) for _ in range(20)]
-            text = "".join("\n".join(["begin;", *(self.statement(dice) for _ in range(it)), "commit;\n"]) for it in sizes)
+            text = "".join(
+                "\n".join(["begin;", *(self.statement(dice) for _ in range(it)), "commit;\n"]) for it in sizes
+            )
             subprocess.run(client, input=text, text=True, capture_output=True)
 
     def insist(self, text: str) -> None:
@@ -96,7 +102,9 @@ def read_all(topic: Topic, count: int) -> list[tuple[int, int, bytes | None, byt
         consumer.seek_to_beginning()
         ends, found = consumer.end_offsets(partitions), []
         while any(consumer.position(it) < ends[it] for it in partitions):
-            found += [(it.partition, it.offset, it.key, it.value) for some in consumer.poll(100).values() for it in some]
+            found += [
+                (it.partition, it.offset, it.key, it.value) for some in consumer.poll(100).values() for it in some
+            ]
     return found
 
 
@@ -108,7 +116,9 @@ def test_the_links_follow_a_table_through_a_storm(
     dice, site, name = random.Random(seed), sites(nodes=1), f"storm-{seed}"
     partitions, clock = dice.choice([1, 3, 6]), dice.choice(["CreateTime", "LogAppendTime"])
     with broker.admin() as admin:
-        admin.create_topics([kafka.admin.NewTopic(name, partitions, 1, topic_configs={"message.timestamp.type": clock})])
+        admin.create_topics(
+            [kafka.admin.NewTopic(name, partitions, 1, topic_configs={"message.timestamp.type": clock})]
+        )
     with contextlib.ExitStack() as stack:
         topic = stack.enter_context(contextlib.closing(Topic(broker, name)))
         database = stack.enter_context(contextlib.closing(MySql(has_gtids=seed % 4 == 1) if seed % 2 else Postgres()))
@@ -181,11 +191,13 @@ def test_the_links_follow_a_table_through_a_storm(
 
         assert look(site)[1] == storm.table() and topic.connectors[-1].poll() is None
         record = Record(read_all(topic, partitions))
-        known = {it["epoch"]: it["offsets"] for it in topic.read(".announcements") if it["offsets"] and it["epoch"] in epochs}
+        known = {
+            it["epoch"]: it["offsets"] for it in topic.read(".announcements") if it["offsets"] and it["epoch"] in epochs
+        }
         for epoch, offsets in known.items():
             must, may = record.at(offsets + [0] * partitions)
             assert not must - epochs[epoch] and not epochs[epoch] - may, f"epoch {epoch}, at {offsets}"
-        print(f"seed {seed}: {len(record.events)} events, {record.repeats} repeats, {len(known)} of {len(epochs)} epochs checked")
+        print(f"seed {seed}: {len(record.events)} events, {record.repeats} repeats, {len(known)} epochs checked")
         assert len(known) > 10
 
 
@@ -207,7 +219,7 @@ def test_the_rounds_of_the_last_release_give_the_same_rows_and_a_snapshot_brings
         storm, debezium = Storm(database, 0), Debezium(tmp_path, topic.broker, topic.name)
         stack.callback(debezium.kill)
         storm.write_much()
-        debezium.start(database, settings := {"signal.data.collection": f"{database.schema}.signals"})
+        debezium.start(database, {"signal.data.collection": f"{database.schema}.signals"})
         flags = ["--brokers", topic.broker.address, "--topic", topic.name, "--to", old.addresses[0], "--clocks-agree"]
         topic.connectors.append(subprocess.Popen([os.environ["TIDEWATER_RELEASED"], "kafka", *flags, *FLAGS]))
         eventually(lambda: look(old)[1] == storm.table())

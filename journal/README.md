@@ -112,12 +112,13 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 
 | Entry | In short |
 |---|---|
+| [a-change-wins](a-change-wins.md) | Versions rise along each partition, so no position or time of a database can lose a row. Repeats are left out by the connector, which then checks that they were repeats. |
 | [admission](admission.md) | Size a node's window by how long batches take, share it fairly, and have producers halve theirs on `429`. |
 | [bounding-a-lapse](bounding-a-lapse.md) | While memory is nearly full, the ledger holds the time of a close to a limit that the job names. |
 | [checkpoint-reserve](checkpoint-reserve.md) | Have each disk keep as much room free as the ledger holds, so that the checkpoint that frees it fits. |
 | [cold-state](cold-state.md) | Texts of ids, alerts and the stages' history leave memory for a file that is only a cache of the checkpoint. |
 | [crowded-machines](crowded-machines.md) | Copy a late batch to a second node, and keep checkpoints out of queues and caches. Keeping cores awake was much slower. |
-| [debezium-versions](debezium-versions.md) | A row's version is its place in the database's log, so the cluster ignores a repeat without anybody recognizing it. |
+| [debezium-versions](debezium-versions.md) | A row's version is its place in the database's log, so the cluster ignores a repeat without anybody recognizing it. That was release 0.6. It lost rows, and [was replaced](a-change-wins.md). |
 | [decoding-work](decoding-work.md) | Charge a body for the bytes that it points at, and stop decoding when its request is dropped. |
 | [disk](disk.md) | Fragments go in plain append-only files, apart from the log. |
 | [kafka-client](kafka-client.md) | Use librdkafka for TLS, SASL and transactions, and keep the exactly-once rules on top of it. |

@@ -7,8 +7,8 @@ are left out by the connector, which then checks that they were repeats.
 
 [Release 0.6](debezium-versions.md) made a version out of a change's place in the database's log. An independent test
 with a real Debezium lost rows in three ways, in plain use. Each came from a belief about a database: that an `lsn` does
-not fall between two changes of a row, that a time is a commit's, and that a transaction is small. Our own test had given
-each writer its own keys.
+not fall between two changes of a row, that a time is a commit's, and that a transaction is small. Our own test had
+given each writer its own keys.
 
 ## Options
 
@@ -44,7 +44,8 @@ format goes on above its highest version, and its partitions' reaches become mar
 
 - PostgreSQL's `sequence` begins with the commit before, which after a restart comes from the saved position. It can be
   stale or null, so two transactions can show the same one. `txId` tells them apart.
-- SQL Server's `change_lsn` can fall within a transaction. A fall counts as a repeat only after a pause, or by `command_id`.
+- SQL Server's `change_lsn` can fall within a transaction. A fall counts as a repeat only after a pause, or by
+  `command_id`.
 - A replica that applies transactions side by side can log GTIDs out of order. That is from what is known of MySQL, and
   was not run. A lower GTID counts as new if Debezium read it straight on.
 

@@ -2,9 +2,11 @@
 
 **Fixed.**
 
-**How it showed.** An independent test of the operator's tools left a `Thumbs.db` among an archive's segments. The cluster marked the store as forked for good, and `status` advised a restore that would have dropped batches.
+**How it showed.** An independent test of the operator's tools left a `Thumbs.db` among an archive's segments. The
+cluster marked the store as forked for good, and `status` advised a restore that would have dropped batches.
 
-**Cause.** The greatest name in the folder was taken for the last segment, in the check for a fork and in the search for the end of the history.
+**Cause.** The greatest name in the folder was taken for the last segment, in the check for a fork and in the search for
+the end of the history.
 
 **Fix.** Both list the folder through one function, which gives only names of a segment's files.
 

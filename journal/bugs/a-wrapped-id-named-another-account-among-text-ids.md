@@ -4,7 +4,8 @@
 
 **How it showed.** An independent test with a real Debezium had 18446744073709551614 linked as `-2`.
 
-**Cause.** The connector looked for a negative id only once the job had refused it, and a job with text ids refuses none.
+**Cause.** The connector looked for a negative id only once the job had refused it, and a job with text ids refuses
+none.
 
 **Fix.** It looks first, in MySQL's events and flattened ones. `--signed-ids` says that such ids are real.
 

@@ -2,7 +2,8 @@
 
 **Fixed.**
 
-**How it showed.** An independent test of the connector wrote `"meta": {"deleted": true}`. The rows were linked, though HTTP refuses them.
+**How it showed.** An independent test of the connector wrote `"meta": {"deleted": true}`. The rows were linked, though
+HTTP refuses them.
 
 **Cause.** An object was judged as one text.
 

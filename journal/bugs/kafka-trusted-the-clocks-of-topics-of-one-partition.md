@@ -2,7 +2,8 @@
 
 **Fixed.**
 
-**How it showed.** An independent test of the connector had a clock 2 s fast, and one partition in each topic. An unlinked pair stayed linked.
+**How it showed.** An independent test of the connector had a clock 2 s fast, and one partition in each topic. An
+unlinked pair stayed linked.
 
 **Cause.** The check counted one topic's partitions.
 

@@ -2,7 +2,8 @@
 
 **Fixed.**
 
-**How it showed.** An independent test of the connector unlinked and linked 20,000 pairs with one timestamp. The connector stopped at a late unlink, and with the option that it advised, only 3,831 pairs ended linked.
+**How it showed.** An independent test of the connector unlinked and linked 20,000 pairs with one timestamp. The
+connector stopped at a late unlink, and with the option that it advised, only 3,831 pairs ended linked.
 
 **Cause.** If one timestamp did not fit a batch, the main topic got the room first.
 

@@ -2,7 +2,8 @@
 
 **Fixed.**
 
-**How it showed.** An independent test of a newcomer's path gave a time with no zone, 5.5 hours east of UTC. Those hours were left out.
+**How it showed.** An independent test of a newcomer's path gave a time with no zone, 5.5 hours east of UTC. Those hours
+were left out.
 
 **Cause.** The option was read as a row's time is.
 
