@@ -17,7 +17,26 @@ impl Moment {
     }
 
     /// Reads a time as SQL does: a date, and perhaps a time of day, its seconds and a zone. With no zone it is in UTC.
-    pub(super) fn of(text: &str) -> Option<Self> {
+    pub(crate) fn of(text: &str) -> Option<Self> {
+        // Most cells are in full, and need no copy.
+        let is_full = text.as_bytes().get(16) == Some(&b':') && text.as_bytes()[4] == b'-';
+        is_full
+            .then(|| Self::of_full(text))
+            .flatten()
+            .or_else(|| Self::of_full(&Self::in_full(text)?))
+    }
+
+    fn of_full(text: &str) -> Option<Self> {
+        let rounded = Self::from(Timestamp::not_before(text)?).0;
+        let fraction =
+            text.split_once('.').map_or("", |it| it.1).bytes().take_while(u8::is_ascii_digit);
+        let digits = fraction.chain([b'0'; 9]).take(9).skip(3);
+        let beyond = digits.fold(0, |sum, it| sum * 10 + i64::from(it - b'0'));
+        Some(Self(if beyond > 0 { rounded - MILLISECOND + i128::from(beyond) } else { rounded }))
+    }
+
+    /// The same time in RFC 3339.
+    fn in_full(text: &str) -> Option<String> {
         let (date, rest) = text.split_once(['T', 't', ' ']).unwrap_or((text, "0:0"));
         let (year, month_and_day) = date.split_once('-').filter(|it| it.0.len() == 4)?;
         let (month, day) = month_and_day.split_once('-')?;
@@ -33,11 +52,9 @@ impl Moment {
             return None;
         }
         let zone = Some(zone.trim_start()).filter(|it| !["", "UTC"].contains(it)).unwrap_or("Z");
-        let whole =
-            format!("{year}-{month:0>2}-{day:0>2}T{hour:0>2}:{minute:0>2}:{second:0>2}{zone}");
-        let digits = fraction.bytes().chain([b'0'; 9]).take(9);
-        let nanoseconds = digits.fold(0, |sum, it| sum * 10 + i128::from(it - b'0'));
-        Some(Self(Self::from(Timestamp::not_before(&whole)?).0 + nanoseconds))
+        Some(format!(
+            "{year}-{month:0>2}-{day:0>2}T{hour:0>2}:{minute:0>2}:{second:0>2}.{fraction}0{zone}"
+        ))
     }
 }
 
