@@ -178,7 +178,7 @@ def test_a_producer_may_write_keyed_rows_itself(sites: Sites, topic: Topic) -> N
 @pytest.mark.parametrize(
     ("row", "word", "links"),
     [
-        (link(1, deleted_at=YEAR_2100), ["--soft-deletes", "deleted_at"], {}),
+        (link(1, deleted_at="2025-06-01T00:00:00Z"), ["--soft-deletes", "deleted_at"], {}),
         (link(-2), ["--unsigned-ids"], {2**64 - 2: 1}),
         (link(1, delta=1), ["--no-keys"], {1: 0}),
     ],

@@ -32,7 +32,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | Entry | In short |
 |---|---|
 | [a-false-leap-was-believed-for-having-lasted](a-false-leap-was-believed-for-having-lasted.md) | A false leap of the clocks was believed for having lasted |
-| [a-repeat-under-one-gtid-showed-old-rows](a-repeat-under-one-gtid-showed-old-rows.md) | A repeat under one GTID showed old rows |
 | [a-slow-clock-in-a-bare-majority-stops-time](a-slow-clock-in-a-bare-majority-stops-time.md) | A slow clock in a bare majority stopped the closing times |
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [checkups-took-more-than-their-share](checkups-took-more-than-their-share.md) | Checkups took more than their share of a slow link |
@@ -96,6 +95,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-released-load-of-flags-was-applied-again](a-released-load-of-flags-was-applied-again.md) | A file of flags that the last release had loaded was applied again |
 | [a-renamed-copy-of-a-backup-lost-its-ancestor](a-renamed-copy-of-a-backup-lost-its-ancestor.md) | After a restore from a renamed copy, `load` did not find its place |
 | [a-repeat-of-flattened-events-showed-old-rows](a-repeat-of-flattened-events-showed-old-rows.md) | A repeat of flattened events showed old rows |
+| [a-repeat-under-one-gtid-showed-old-rows](a-repeat-under-one-gtid-showed-old-rows.md) | A repeat under one GTID showed old rows |
 | [a-repeated-replace-emptied-its-source](a-repeated-replace-emptied-its-source.md) | `send_keyed(replace=True)` emptied its source when it was called again |
 | [a-replaced-leader-passed-for-lost-records](a-replaced-leader-passed-for-lost-records.md) | A replaced Kafka leader passed for lost records |
 | [a-restore-by-time-stopped-at-a-leap](a-restore-by-time-stopped-at-a-leap.md) | A restore by time stopped at a leap that had been set back |
@@ -106,12 +106,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-row-number-hides-an-overlap](a-row-number-hides-an-overlap.md) | A row number hides the overlap of two exports |
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
 | [a-second-header-is-a-link](a-second-header-is-a-link.md) | With text ids, a second CSV header was loaded as a link |
+| [a-snapshots-floor-removed-rows-that-it-had](a-snapshots-floor-removed-rows-that-it-had.md) | A snapshot removed rows that it had |
 | [a-start-synced-its-files-one-by-one](a-start-synced-its-files-one-by-one.md) | A start synced its files one by one |
 | [a-stray-file-ended-the-archive](a-stray-file-ended-the-archive.md) | A stray file in the store passed for a later history |
 | [a-surplus-replica-waited-for-a-broken-one](a-surplus-replica-waited-for-a-broken-one.md) | A crash soon after `set-replicas 1` held up `remove-node` for five minutes |
 | [a-tight-disk-kept-text-ids-in-memory](a-tight-disk-kept-text-ids-in-memory.md) | On a tight disk, a restore kept all text ids in memory |
 | [a-trimmed-log-passed-for-damaged](a-trimmed-log-passed-for-damaged.md) | A log that had just been trimmed passed for damaged |
 | [a-wiped-node-beside-full-disks-was-never-rebuilt](a-wiped-node-beside-full-disks-was-never-rebuilt.md) | A replaced disk on a full cluster was never rebuilt |
+| [a-wrapped-id-named-another-account-among-text-ids](a-wrapped-id-named-another-account-among-text-ids.md) | With text ids, a wrapped `BIGINT UNSIGNED` named another account |
 | [a-wrong-name-in-a-certificate-took-two-minutes](a-wrong-name-in-a-certificate-took-two-minutes.md) | A wrong name in a certificate took two minutes to be reported |
 | [abandoned-reads-exhaust-memory](abandoned-reads-exhaust-memory.md) | Readers who hang up take a node past its memory budget |
 | [acknowledged-chain-kills-nodes-for-memory-at-every-replay](acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay |
@@ -133,6 +135,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [archive-filled-the-smallest-disk](archive-filled-the-smallest-disk.md) | An outage of the store filled the smallest disk |
 | [assuming-took-a-missing-value-for-an-id](assuming-took-a-missing-value-for-an-id.md) | `assuming` took a missing value for an id |
 | [audit-log-missed-refusals-and-equal-actions](audit-log-missed-refusals-and-equal-actions.md) | The audit log missed a handler's refusals, and merged equal actions |
+| [avro-schemas-of-java-stopped-the-connector](avro-schemas-of-java-stopped-the-connector.md) | Avro schemas that Java writes stopped the connector |
 | [backfill-on-the-grid-is-refused-for-long](backfill-on-the-grid-is-refused-for-long.md) | On the grid, a bare majority refuses the end of a backfill for over 30 s |
 | [backfill-on-the-grid-sends-too-much](backfill-on-the-grid-sends-too-much.md) | On the grid, a backfill sends more than its budget |
 | [backlog-is-gone-one-epoch-early](backlog-is-gone-one-epoch-early.md) | A backlog's look-ups are gone one epoch early |
@@ -186,12 +189,18 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [debezium-crash-after-a-failover-brought-back-a-row](debezium-crash-after-a-failover-brought-back-a-row.md) | Debezium's crash after a MySQL failover brought back a deleted row |
 | [debezium-decimals-became-base64-ids](debezium-decimals-became-base64-ids.md) | Debezium's decimals became Base64 ids if the JSON had no schemas |
 | [debezium-first-snapshot-passed-for-a-second](debezium-first-snapshot-passed-for-a-second.md) | A table's only snapshot passed for a second |
+| [debezium-keys-were-taken-as-spelt](debezium-keys-were-taken-as-spelt.md) | One row had two keys, or all rows had one |
 | [debezium-large-transaction-stopped-the-connector](debezium-large-transaction-stopped-the-connector.md) | One large transaction stopped the connector for good |
+| [debezium-lost-an-insert-that-waited-for-a-delete](debezium-lost-an-insert-that-waited-for-a-delete.md) | An insert that waited for a delete was lost |
+| [debezium-lost-an-update-that-waited-for-a-lock](debezium-lost-an-update-that-waited-for-a-lock.md) | A MySQL update that waited for a lock was lost |
+| [debezium-lost-the-end-of-a-large-transaction](debezium-lost-the-end-of-a-large-transaction.md) | The end of a large transaction was lost |
 | [debezium-new-primary-key-left-old-links](debezium-new-primary-key-left-old-links.md) | A new primary key left a table's old links |
+| [debezium-one-table-went-to-two-sources](debezium-one-table-went-to-two-sources.md) | One table's rows went to two sources |
 | [debezium-repeat-after-a-new-default-counted-twice](debezium-repeat-after-a-new-default-counted-twice.md) | A repeat counted twice if an unread column had got a default |
 | [debezium-repeated-unlink-dropped-a-link](debezium-repeated-unlink-dropped-a-link.md) | An unlink that Debezium repeated dropped a new link |
 | [debezium-repeats-from-mongodb-counted-twice](debezium-repeats-from-mongodb-counted-twice.md) | Debezium's repeats from MongoDB counted twice |
 | [debezium-repeats-were-guessed](debezium-repeats-were-guessed.md) | The connector guessed which Debezium events were repeats |
+| [debezium-repeats-won-after-a-snapshot-or-beside-another-database](debezium-repeats-won-after-a-snapshot-or-beside-another-database.md) | Repeats won after a blocking snapshot, or beside another database |
 | [debezium-retried-snapshot-row-undid-a-flag](debezium-retried-snapshot-row-undid-a-flag.md) | A snapshot's row that was sent twice undid a flag |
 | [debezium-rows-had-no-identity](debezium-rows-had-no-identity.md) | Debezium's rows had no identity in the cluster |
 | [debezium-skips-a-truncation](debezium-skips-a-truncation.md) | A truncation that Debezium skips leaves every link |
@@ -295,8 +304,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-malformed-records-hold-up-the-rest](kafka-malformed-records-hold-up-the-rest.md) | Malformed Kafka records held up the rest |
 | [kafka-merges-avro-numeric-ids](kafka-merges-avro-numeric-ids.md) | All values of an Avro `NUMERIC` column became one account |
 | [kafka-misread-deleted-rows-and-nulls](kafka-misread-deleted-rows-and-nulls.md) | The connector applied deleted rows, and joined strangers through nulls |
+| [kafka-missed-a-nested-mark-of-deletion](kafka-missed-a-nested-mark-of-deletion.md) | The connector linked rows whose mark of deletion was nested |
 | [kafka-misses-restore-from-copy](kafka-misses-restore-from-copy.md) | The Kafka connector carried on over a cluster that was restored from a copy |
 | [kafka-never-commits-a-large-epochs-alerts](kafka-never-commits-a-large-epochs-alerts.md) | The alerts of a large epoch were never committed |
+| [kafka-pair-changes-lost-their-order](kafka-pair-changes-lost-their-order.md) | A topic of `pair_changes` lost the order of its unlinks |
 | [kafka-passed-records-that-it-could-not-read](kafka-passed-records-that-it-could-not-read.md) | The connector passed records that it could not read |
 | [kafka-peers-stall-after-an-election](kafka-peers-stall-after-an-election.md) | The connectors of links and unlinks stalled for good after a broker's restart |
 | [kafka-progress-gets-too-few-replicas](kafka-progress-gets-too-few-replicas.md) | The Kafka connector's topics got too few replicas while a broker was down |
@@ -324,6 +335,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-takes-a-replaced-leader-for-lost-records](kafka-takes-a-replaced-leader-for-lost-records.md) | The Kafka connector took a replaced leader for a loss of records |
 | [kafka-takes-rounded-floats-for-ids](kafka-takes-rounded-floats-for-ids.md) | The Kafka connector took rounded floats for text ids |
 | [kafka-takes-transactions-for-compaction](kafka-takes-transactions-for-compaction.md) | After a restore, the Kafka connector took transactions for compaction |
+| [kafka-trusted-the-clocks-of-topics-of-one-partition](kafka-trusted-the-clocks-of-topics-of-one-partition.md) | `--also` trusted producers' clocks unasked |
 | [kafka-unlinks-passed-the-links-between-them](kafka-unlinks-passed-the-links-between-them.md) | Unlinks from Kafka passed the links between them |
 | [kafka-unlinks-wait-for-other-pairs](kafka-unlinks-wait-for-other-pairs.md) | Unlinks from Kafka waited for links that had no bearing on them |
 | [kafka-unreadable-unlink-cleared-later-links](kafka-unreadable-unlink-cleared-later-links.md) | An unlink that had stopped its connector cleared later links |
@@ -357,6 +369,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [limit-on-unsaved-work-had-gaps](limit-on-unsaved-work-had-gaps.md) | The limit on unsaved work was lifted in four cases |
 | [links-between-old-rings-kill-the-node](links-between-old-rings-kill-the-node.md) | Links that join small, old rings kill the nodes at every replay |
 | [links-far-from-a-limit-kill-the-node](links-far-from-a-limit-kill-the-node.md) | Plain links that take devices across a limit from far away kill a node at every replay |
+| [links-passed-unlinks-of-their-millisecond](links-passed-unlinks-of-their-millisecond.md) | Links passed the unlinks of their millisecond |
 | [live-session-was-gone-for-its-second-input](live-session-was-gone-for-its-second-input.md) | A live session got `410` for its second input |
 | [load-adds-links-marked-with-a-minus](load-adds-links-marked-with-a-minus.md) | `load` added links that a column marked with `-` |
 | [load-advises-an-end-line-that-is-a-row](load-advises-an-end-line-that-is-a-row.md) | `load` advises a line `end` where that is a row |
@@ -603,9 +616,12 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [small-batches-fill-the-disks-with-the-log](small-batches-fill-the-disks-with-the-log.md) | Many small batches fill the disks with the log, for good |
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |
 | [snapshot-defences-were-off](snapshot-defences-were-off.md) | Two defences against a resumed machine were off |
+| [soft-deletes-dropped-rows-that-are-valid-to-9999](soft-deletes-dropped-rows-that-are-valid-to-9999.md) | `--soft-deletes` dropped every row that is valid to 9999 |
 | [some-harnesses-let-a-panic-pass](some-harnesses-let-a-panic-pass.md) | Some harnesses let a panic pass |
 | [spare-takes-a-link-that-members-refuse](spare-takes-a-link-that-members-refuse.md) | A spare, or a node that is recovering, takes a link that the members refuse |
 | [split-votes-make-a-sound-node-unready](split-votes-make-a-sound-node-unready.md) | Split votes made a sound node unready |
+| [start-at-took-a-local-time-for-utc](start-at-took-a-local-time-for-utc.md) | `--start-at` took a local time for UTC |
+| [start-at-was-dropped-for-a-topic-of-also](start-at-was-dropped-for-a-topic-of-also.md) | `--start-at` was dropped for a topic of `--also` |
 | [state-outgrows-the-disks-unannounced](state-outgrows-the-disks-unannounced.md) | A state that grows faster than its input outgrows the disks, with no warning |
 | [status-is-refused-while-proposals-pile-up](status-is-refused-while-proposals-pile-up.md) | `status` gets `503` while 4,096 requests wait for the log |
 | [status-is-silent-about-a-full-disk](status-is-silent-about-a-full-disk.md) | `status` is silent about a node with a full disk |

@@ -34,7 +34,6 @@ use crate::record::Found;
 /// What the rows of the next changes depend on. Each round holds it.
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 #[serde(untagged)]
-#[expect(clippy::large_enum_variant, reason = "few are held at once")]
 pub enum Mirror {
     Current(Tables),
     Sixth(sixth::Mirror),
