@@ -40,7 +40,13 @@ pub struct Releases {
     changes: u32,
     /// Whether its last request allowed a new history.
     has_consented: bool,
+    /// The last build for which it has asked that before the job change. The request may have been lost.
+    allowed: Option<Build>,
     random: Random,
+}
+
+fn asks_consent(failure: &JobFailure) -> bool {
+    failure.message.contains("--allow-new-history")
 }
 
 impl Releases {
@@ -62,6 +68,7 @@ impl Releases {
             abandoned_flaw_seen_at: Duration::ZERO,
             changes: 0,
             has_consented: false,
+            allowed: None,
             random,
         }
     }
@@ -117,7 +124,6 @@ impl Releases {
             return endless.filter(|&it| !self.builds.is_fenced(it)).map(|_| Request::Resume);
         }
         // The answer may be lost, so this alternates with the `resume` that must follow it.
-        let asks_consent = |it: &JobFailure| it.message.contains("--allow-new-history");
         self.has_consented =
             self.builds.halting_failure().is_some_and(asks_consent) && !self.has_consented;
         if self.has_consented {
@@ -155,6 +161,11 @@ impl Releases {
             self.request = Some(self.draw(open, is_in_fault_phase));
         }
         let request = self.request.as_mut()?;
+        if !request.gives_equal_answers
+            && self.allowed.replace(request.build) != Some(request.build)
+        {
+            return Some(Request::AllowNewHistory(request.build, self.builds.resumes));
+        }
         let rash = (is_in_fault_phase && self.random.one_in(4))
             .then(|| open.0.saturating_sub(self.random.u64(..4)));
         request.give_up = rash.map(Epoch).or(hopeless);
@@ -217,6 +228,7 @@ impl Releases {
         let state = world.node(id).ledger().state();
         let (builds, first_epoch) = (state.builds().clone(), state.first_epoch());
         self.unannounced = state.unannounced();
+        let lacks_consent = state.must_keep_history() && builds.may_begin_history(self.unannounced);
         let fails_its_trial = self.builds.is_on_trial() && builds.rejection.is_some();
         if self.abandoned == Some(self.builds.current) && (self.flaw().is_some() || fails_its_trial)
         {
@@ -231,7 +243,12 @@ impl Releases {
                     let flaw = self.get(builds.current).flaw;
                     let may_differ = world.scenario.has_releases
                         && flaw.is_some_and(|it| it.1 == Flaw::Differs && it.0 <= *epoch);
-                    Promise::Correctness.require(may_differ, || failure.to_string())?;
+                    // The consent may come just after the halt.
+                    let awaits_consent = *epoch < builds.job_since
+                        && (lacks_consent || self.builds.halting_failure() == Some(failure))
+                        && asks_consent(failure);
+                    Promise::Correctness
+                        .require(may_differ || awaits_consent, || failure.to_string())?;
                 }
                 // Each panic's message is its epoch, but no one epoch is to blame for failed saves.
                 _ => {
