@@ -344,9 +344,11 @@ impl Control {
         let (recorder, queued_at) = (self.trace.recorder.clone(), self.trace.recorder.now());
         let guard = self.runner.guard.clone();
         pool.add(move || {
-            task.restored_engine().inspect(|engine| guard.await_room(engine));
             let (event, before) = (recorder.begin(Kind::Task, task.label()), thread_cpu_micros());
-            let done = task.run();
+            let done = match task.restored_engine() {
+                Some(engine) => guard.restore(&engine, || task.run()),
+                None => task.run(),
+            };
             let (waited, cpu) = (event.at - queued_at, thread_cpu_micros() - before);
             recorder.end(trace::Event { waited, cpu, ..event });
             events.send(Event::Task(done));

@@ -3,7 +3,8 @@
 //! The invariant: **no worker begins a step, and no chunk is restored, while the process is at its ceiling.** While
 //! they are held, whatever else takes memory drains away: long reads are refused, saves end, cold state goes to the
 //! disk, and free memory is given back. Undo logs and unpromised history have given way well before. Only if the
-//! process then stops shrinking does the job fail, which frees its state and says why.
+//! process then stops shrinking does the engine fail, which frees its state. The cluster then does without this node,
+//! or halts the job and says why.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::thread;
@@ -20,6 +21,10 @@ use crate::timings::{HELD_FOR_MEMORY, HELD_NAP};
 
 /// A smaller fall in the process's size is no sign that room is being made.
 const RELIEF_BYTES: u64 = 1 << 20;
+/// A chunk takes up to so much as it is restored, which is far more than a step does. On a small node, no more than this
+/// part of the budget is kept for it.
+const CHUNK_BYTES: u64 = 32 << 20;
+const CHUNK_ONE_IN: u64 = 8;
 
 pub(crate) struct MemoryGuard {
     node: NodeId,
@@ -27,6 +32,8 @@ pub(crate) struct MemoryGuard {
     /// Whether no room has been found since work was last held.
     is_holding: AtomicBool,
     hold: Mutex<Option<Hold>>,
+    /// How many chunks are being restored.
+    restoring: Mutex<u64>,
 }
 
 /// The present or the latest time at the ceiling.
@@ -39,35 +46,56 @@ struct Hold {
 
 impl MemoryGuard {
     pub(crate) fn new(node: NodeId, budget: u64) -> MemoryGuard {
-        MemoryGuard { node, budget, is_holding: false.into(), hold: Mutex::default() }
+        MemoryGuard {
+            node,
+            budget,
+            is_holding: false.into(),
+            hold: Mutex::default(),
+            restoring: Mutex::default(),
+        }
     }
 
     /// Whether one of the engine's workers may take a step. If not, it has waited a moment.
     pub(crate) fn allows_a_step(&self, engine: &Engine) -> bool {
-        self.has_room(engine, || engine.busy_workers() > 0)
-    }
-
-    /// Returns once a chunk may be restored into the engine, or that has failed.
-    pub(crate) fn await_room(&self, engine: &Engine) {
-        while engine.failure().is_none() && !self.has_room(engine, || true) {}
-    }
-
-    fn has_room(&self, engine: &Engine, has_work: impl FnOnce() -> bool) -> bool {
         let size = os::resident_bytes();
         if size < ceiling_of(self.budget) {
             self.note_room();
-            return true;
-        } else if !has_work() {
-            return true;
+        } else if engine.busy_workers() > 0 {
+            self.hold(engine, size);
+            return false;
         }
+        true
+    }
+
+    /// Does `work`, which restores a chunk into the engine, once there is room for it or that has failed.
+    pub(crate) fn restore<T>(&self, engine: &Engine, work: impl FnOnce() -> T) -> T {
+        let each = CHUNK_BYTES.min(self.budget / CHUNK_ONE_IN);
+        loop {
+            let (mut restoring, size) = (self.restoring.lock(), os::resident_bytes());
+            let fits =
+                size < ceiling_of(self.budget) && size + (*restoring + 1) * each <= self.budget;
+            if fits || engine.failure().is_some() {
+                *restoring += 1;
+                break;
+            }
+            let is_alone = *restoring == 0;
+            drop(restoring);
+            if is_alone { self.hold(engine, size) } else { thread::sleep(HELD_NAP) }
+        }
+        self.note_room();
+        let outcome = work();
+        *self.restoring.lock() -= 1;
+        outcome
+    }
+
+    fn hold(&self, engine: &Engine, size: u64) {
         if engine.failure().is_none() && self.is_in_vain(size, Instant::now()) {
             let message = out_of_memory(self.node, self.budget);
-            error!("the job has been stopped: {message}");
+            error!("this node's workers have been stopped: {message}");
             engine.fail(message);
         }
         chore::do_if_asked();
         thread::sleep(HELD_NAP);
-        false
     }
 
     fn note_room(&self) {

@@ -1,6 +1,7 @@
 //! Work that grows with the size of the data, and so must stay off the control thread.
 
 use std::fmt::Debug;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use tidewater_dataflow::{
@@ -158,8 +159,8 @@ impl Task {
     }
 
     /// The engine that it loads state into, if any. It does nothing once that has failed.
-    pub fn restored_engine(&self) -> Option<&Engine> {
-        if let Work::Restore { handle, .. } = &self.0 { Some(&handle.engine) } else { None }
+    pub fn restored_engine(&self) -> Option<Arc<Engine>> {
+        if let Work::Restore { handle, .. } = &self.0 { Some(handle.engine.clone()) } else { None }
     }
 
     /// Whether it runs the job's code on its state. That may never give its thread back, so the

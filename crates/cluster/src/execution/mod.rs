@@ -8,6 +8,7 @@ mod feeder;
 mod guess;
 mod held;
 mod job_watch;
+mod lack_of_memory;
 mod pause;
 mod recorder;
 mod runtime;

@@ -50,7 +50,10 @@ impl Penalty {
 impl FlapDamping {
     pub fn blame(&mut self, node: NodeId, cause: Cause, now: Duration) {
         // Without workers such a machine looks well, so only trying it again can tell. Wait longer.
-        let by = if matches!(cause, Cause::Slow | Cause::TooFewDisks | Cause::PoorLinks) {
+        let by = if matches!(
+            cause,
+            Cause::Slow | Cause::TooFewDisks | Cause::PoorLinks | Cause::OutOfMemory
+        ) {
             self.hidden.entry(node).or_default().raise(1, now);
             5
         } else {

@@ -182,7 +182,7 @@ impl FailureDetector {
             // Stolen time alone keeps no node out, since it can come back with fewer workers.
             let is_slow =
                 !matches!(entry.symptom(self.baseline), None | Some(Symptom::StolenTime(_)));
-            if is_slow || entry.lacks_disks(cx) {
+            if is_slow || entry.lacks_disks(cx) || entry.lacks_memory(cx) {
                 entry.sound_since = cx.now;
             }
         }
@@ -352,6 +352,7 @@ impl FailureDetector {
             zone: cx.state().arrangement().zone_of(node).map(|it| it.0),
             presence: entry.presence(cx, self.timeout),
             lacks_disks: entry.lacks_disks(cx),
+            lacks_memory: entry.lacks_memory(cx),
             penalty: damping.penalty(node, cx.now),
             is_suppressed: cx.now < entry.waits_until
                 || cx.now - entry.present_since.max(entry.sound_since)
@@ -468,6 +469,11 @@ impl Entry {
         };
         let is_stuck = member.cannot_save || (member.cannot_read && !unreachable.is_empty());
         is_stuck && cx.generation(member.generation).is_some()
+    }
+
+    fn lacks_memory(&self, cx: &Context) -> bool {
+        let member = self.heartbeat.iter().filter(|it| it.sections.lacks_memory);
+        member.flat_map(|it| &it.member).any(|it| cx.generation(it.generation).is_some())
     }
 
     fn symptom(&self, baseline: Signals) -> Option<Symptom> {

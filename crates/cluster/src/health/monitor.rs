@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::execution::Runtime;
 use crate::overlay::Aggregator;
 use crate::placement::{Cause, Plan};
-use crate::protocol::{Body, Heartbeat, HeartbeatReply, Resource, Signals};
+use crate::protocol::{Body, Heartbeat, HeartbeatReply, HeartbeatSections, Resource, Signals};
 use crate::timing::{SIGNALS_REMEMBERED, SLOW_CHECKUP};
 
 #[derive(Default)]
@@ -197,7 +197,9 @@ impl Monitor {
                 prepares_upgrade: self.prepares_upgrade,
                 is_stopping: self.farewell.is_some(),
                 prepared_workers: self.prepared_workers,
-                sections: Default::default(),
+                sections: HeartbeatSections {
+                    lacks_memory: runtime.is_some_and(Runtime::lacks_memory),
+                },
             };
             self.farewell.iter_mut().for_each(|it| it.told(cx));
             self.aggregator.send(cx, leader, heartbeat);

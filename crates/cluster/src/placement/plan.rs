@@ -50,6 +50,8 @@ pub(crate) enum Cause {
     TooFewDisks,
     #[error("has a link that loses packets, or keeps breaking")]
     PoorLinks,
+    #[error("ran out of memory")]
+    OutOfMemory,
 }
 
 impl Plan {

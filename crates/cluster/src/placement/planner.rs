@@ -44,6 +44,8 @@ pub(crate) struct NodeHealth {
     pub presence: Presence,
     /// It reaches too few disks to read what it needs, or to store its part of a checkpoint.
     pub lacks_disks: bool,
+    /// Its workers have run out of memory.
+    pub lacks_memory: bool,
     /// How much less time it has for the job than the median node, in percent.
     pub burden: u32,
     /// The part of that which other tenants of its host are taking just now.
@@ -359,6 +361,12 @@ impl Survey {
         lacks_disks(&node) && Some(self.ids().filter(lacks_disks).count()) <= self.to_spare()
     }
 
+    /// The same for want of memory.
+    fn is_out_of_memory(&self, node: NodeId) -> bool {
+        let lacks_memory = |&node: &NodeId| self.health(node).lacks_memory;
+        lacks_memory(&node) && Some(self.ids().filter(lacks_memory).count()) <= self.to_spare()
+    }
+
     /// Whether a member that is no longer a voter has a bad link to another.
     fn is_leaving_and_cut_off(&self, node: NodeId, running: &Running) -> bool {
         let is_cut = |it: &Member| {
@@ -384,6 +392,8 @@ impl Survey {
                 blamed.push((node, Cause::Silent));
             } else if self.is_cut_off_from_disks(node) {
                 blamed.push((node, Cause::TooFewDisks));
+            } else if self.is_out_of_memory(node) {
+                blamed.push((node, Cause::OutOfMemory));
             } else if partitioned.contains(&node) || self.is_leaving_and_cut_off(node, running) {
                 let is_poor = has_poor_link[node.index()];
                 blamed.push((node, if is_poor { Cause::PoorLinks } else { Cause::Partitioned }));
@@ -422,6 +432,7 @@ impl Survey {
             self.is_fit(node, partitioned)
                 && !relieved.contains(&node)
                 && !self.is_cut_off_from_disks(node)
+                && !self.is_out_of_memory(node)
         };
         let (mut trusted, mut suppressed): (Vec<_>, Vec<_>) = (self.ids().filter(is_fit))
             .partition(|&node| !self.health(node).is_suppressed || self.is_member(node));

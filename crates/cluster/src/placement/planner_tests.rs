@@ -17,6 +17,7 @@ fn settled_on(nodes: usize, replicas: usize, most_members: usize) -> Survey {
         zone: None,
         presence: Presence::Present,
         lacks_disks: false,
+        lacks_memory: false,
         burden: 0,
         noise: 0,
         holds_workers: false,

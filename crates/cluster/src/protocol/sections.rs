@@ -14,6 +14,7 @@ tidewater_ledger::sections! {
         // 50 to 59: checkpoints.
 
         // 60 to 69: admission.
+        62 => lacks_memory: bool,
 
         // 72 to 79: tokens.
 

@@ -111,6 +111,24 @@ fn a_job_that_runs_out_of_memory_twice_halts_and_can_be_resumed() {
 }
 
 #[test]
+fn a_node_that_runs_out_of_memory_is_done_without_and_the_job_halts_only_if_the_others_do_too() {
+    for (short, halts) in [(&[2][..], false), (&[3, 4], false), (&[0, 1, 2, 3, 4], true)] {
+        let mut world = World::new(5, budget);
+        world.finish_epochs(0, 5);
+        let end = world.now + seconds(30);
+        while world.now < end && world.node(0).status().builds.failure.is_none() {
+            short.iter().for_each(|&node| world.run_out_of_memory(node));
+            world.run_for(seconds(1));
+        }
+        assert_eq!(world.node(0).status().builds.failure.is_some(), halts, "{short:?}");
+        if !halts {
+            assert!(short.iter().all(|node| !world.members(0).contains(node)));
+            world.finish_epochs(0, 2);
+        }
+    }
+}
+
+#[test]
 fn a_replica_that_keeps_running_out_of_memory_does_not_halt_another() {
     let mut world = World::new(4, |config| (config.memory_budget, config.replicas) = (1 << 30, 2));
     world.finish_epochs(0, 5);
@@ -118,7 +136,7 @@ fn a_replica_that_keeps_running_out_of_memory_does_not_halt_another() {
         world.run_out_of_memory(1);
         world.run_for(STEP);
     }
-    assert!(world.generations.len() > 3 && world.node(0).status().builds.failure.is_none());
+    assert!(world.node(0).status().builds.failure.is_none());
     world.finish_epochs(0, 2);
 }
 
