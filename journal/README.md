@@ -90,6 +90,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [replicas](replicas.md) | Two replicas hide a lost machine, at twice the state. They are the default from 16 hosts up. |
 | [restarted-leader](restarted-leader.md) | Store the last term led, so that a resumed leader is exposed even after a restart. |
 | [retention](retention.md) | Let an epoch age only by the epochs that close after its announcement, and have the engine tell jobs what to forget. |
+| [returning-nodes](returning-nodes.md) | Send what was missed once, hold a batch in place of refusing it, and rebuild nothing that is not counted on. |
 | [rolling-back](rolling-back.md) | Keep an undo log of keyed state, so that a new generation fetches only the workers that were lost, and a planned change fetches those ahead. |
 | [rolling-upgrades](rolling-upgrades.md) | Try a new build as a shadow of the old one, and raise one format for disk and wire only when every node has it. |
 | [running-ahead](running-ahead.md) | Beginning an epoch at its first commit gains 10 ms. It is built, and not yet in the product. |
@@ -205,6 +206,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [posting-alerts](posting-alerts.md) | A command posts alerts one at a time, and keeps its progress in a file. Whatever it leaves out, it names. |
 | [setting-the-time-back](setting-the-time-back.md) | Sightings lapse by the clocks, but those that a leap lapses are kept until the running time would have lapsed them. An operator can then set the time back. |
 | [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |
+| [typed-cells](typed-cells.md) | A comparison is made by value or refused, and a running feed skips a bad id where a load refuses it. |
 | [views-language](views-language.md) | The parser, binder and evaluator of views exist as a patch, and equal PostgreSQL. No table is stored yet, and nothing is within a user's reach. |
 
 ## Measuring and testing

@@ -117,7 +117,9 @@ class _Frame:
             if pyarrow.types.is_integer(column.type) or pyarrow.types.is_timestamp(column.type):
                 return column
             return pyarrow.compute.utf8_slice_codeunits(column.cast(pyarrow.large_string()), 0, LONGEST_SHOWN)
-        return pyarrow.nulls(self.length, pyarrow.bool_())
+        if pyarrow.types.is_nested(column.type):
+            return pyarrow.nulls(self.length, pyarrow.bool_())
+        return pyarrow.array([as_shown(it) for it in column], pyarrow.large_string())
 
     def _column(self, at: int) -> Any:
         """None if it holds Python's objects, and Arrow would refuse or misread them."""
@@ -148,7 +150,8 @@ def _plain(column: Any) -> Any:
             return column.cast(pyarrow.decimal128(38, 0)).cast(pyarrow.large_string())
         except pyarrow.ArrowInvalid:
             # Some have fractions, which the input may or may not take.
-            return column.cast(pyarrow.large_string())
+            texts = column.cast(pyarrow.large_string())
+            return pyarrow.compute.replace_substring_regex(texts, r"^(0)E-\d+$|^(-?\d+)\.0+$", r"\1\2")
     return column.cast(pyarrow.large_string()) if str(kind) == "string_view" else column
 
 
