@@ -1,7 +1,7 @@
 # Holding the workers at the ceiling
 
-**The real machine.** At 95% of its budget a node takes no step and restores no chunk. The job fails only if the process
-then stops shrinking.
+**The real machine.** At 95% of its budget a node takes no step and restores no chunk. If the process then stops
+shrinking, the cluster does without that node, or else halts the job.
 
 ## The problem
 
@@ -24,13 +24,23 @@ Each thread of the pool asks before a step, and each restore before a chunk. The
 millisecond, which takes 4 µs. A held thread gives back its free memory, and the node refuses long reads. Undo logs and
 unpromised history have begun to give way at 70 to 75%.
 
-The job fails after 3 s in which no step was allowed and the process did not shrink by 1 MiB. It is tried once more, and
-then halts, as after a panic. But while another replica has got further, the failure never counts as repeated, so one
-node's lack of memory does not halt a cluster that could go on.
+A chunk also needs 32 MiB of the budget free, or an eighth on a small node, for each that is being restored.
+
+The engine fails after 3 s in which no step was allowed and the process did not shrink by 1 MiB. That is first taken for
+the node's fault: its heartbeat says so, and the leader does without it, as for a node that is too slow. It counts as
+the job's failure only if no majority would be left, or if that was tried for the last generation. The job is then tried
+once more, and halts, as after a panic. It never halts for this while another replica goes on.
+
+## What failed
+
+At first every lack of memory was the job's failure. One node of three, restarted with too small a budget, then halted a
+cluster that would have survived its death. And that node reached 268 of 256 MiB, since a chunk had begun just under the
+ceiling. It now peaks at 232.
 
 ## Limits
 
-A halt is no answer to a forecast that is too low, since announcements stop. One step, or the chunks in hand, can still
-take the last 5%. A replica that cannot fit keeps restoring and failing beside the one that can.
+A halt is no answer to a forecast that is too low, since announcements stop. One step can still take the last 5%: a
+large repair took a node of 1,024 MiB to 1,021. A node that cannot fit is tried again after ever longer waits, and each
+try pauses a lone replica.
 
 Where nothing enforces the budget, a rings job that used to pass it and finish now halts.

@@ -19,5 +19,6 @@ the budget. That left out any job that reserves its memory, and took 0.2 s to no
 
 **Tests.** `a_job_that_does_not_fit_halts_within_the_budget_and_is_resumed_with_more`, on the real program,
 `a_job_fails_only_once_the_process_has_stopped_shrinking`,
+`a_node_that_runs_out_of_memory_is_done_without_and_the_job_halts_only_if_the_others_do_too`,
 `a_job_that_runs_out_of_memory_twice_halts_and_can_be_resumed` and
 `a_replica_that_keeps_running_out_of_memory_does_not_halt_another`.

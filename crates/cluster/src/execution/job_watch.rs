@@ -11,12 +11,10 @@ use tidewater_ledger::{BuildStep, FailureKind, JobFailure};
 use tidewater_progress::Epoch;
 
 use super::recorder::Recorder;
-use crate::announce::Announcer;
 use crate::builds::Trial;
 use crate::config::planted;
 use crate::context::{Context, Waiter};
 use crate::driver::EngineHandle;
-use crate::protocol::out_of_memory;
 use crate::timing::REPEAT_EVERY;
 
 /// Every node keeps a failure's message, and a panic's may hold a whole batch.
@@ -43,12 +41,12 @@ impl JobWatch {
     pub fn tell(
         &mut self,
         cx: &mut Context,
-        (handle, announcer): (&EngineHandle, &Announcer),
+        handle: &EngineHandle,
         recorder: Option<&Recorder>,
         is_saving: bool,
     ) {
         if cx.now >= self.next_at
-            && let Some(step) = self.step(cx, (handle, announcer), recorder, is_saving)
+            && let Some(step) = self.step(cx, handle, recorder, is_saving)
         {
             self.next_at = cx.now + REPEAT_EVERY;
             cx.request(Waiter::Nobody, |ledger, now| ledger.take_build_step(step, now));
@@ -67,7 +65,7 @@ impl JobWatch {
     fn step(
         &self,
         cx: &Context,
-        (handle, announcer): (&EngineHandle, &Announcer),
+        handle: &EngineHandle,
         recorder: Option<&Recorder>,
         is_saving: bool,
     ) -> Option<BuildStep> {
@@ -98,19 +96,13 @@ impl JobWatch {
                 }
             };
         let Failure { operator, epoch, mut message } = failure;
-        // A lack of memory is this replica's own, and must not halt another that has got further.
-        let is_covered = message == out_of_memory(cx.node(), cx.memory.budget())
-            && (cx.generations().filter(|it| it.generation != handle.generation))
-                .any(|it| announcer.unfinished_in(it) > epoch);
-        let kind = if is_covered { FailureKind::Computing } else { kind };
         message.truncate(message.floor_char_boundary(MAX_MESSAGE_BYTES));
         if is_forbidden {
             message +=
                 "; to go on in a new history, run this build's `change-job --allow-new-history`";
         }
         // Two runs that differ are proof enough, and a third might agree by chance.
-        let is_repeated =
-            Some(epoch) <= self.retries && !is_covered || kind == FailureKind::Differing;
+        let is_repeated = Some(epoch) <= self.retries || kind == FailureKind::Differing;
         let is_known = kind == FailureKind::Computing
             && !cx.stands_aside()
             && builds.halting_failure().is_some_and(|known| known.epoch <= epoch);
