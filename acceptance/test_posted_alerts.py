@@ -147,9 +147,21 @@ def test_evidence_that_the_receiver_keeps_hanging_up_on_holds_up_no_alert(start_
     cluster = start_cluster(nodes=1)
     receiver.fate = lambda it: HANG_UP if it["evidence"] else 200
     cluster.client().send([(0, True)], input="flags")
-    announce(cluster.client(), 0, [(0, 1, 1)])
+    announce(cluster.client(), 0, [(0, it, 1) for it in range(1, 3000)])
     assert post(cluster, "--from", "0", "--count", "1", "--with-evidence").wait(60) == 0
-    assert [(it["size"], it["no_evidence"]) for it in receiver.taken] == [(2, "not-taken")]
+    assert [(it["size"], it["no_evidence"]) for it in receiver.taken] == [(3000, "not-taken")]
+
+
+@pytest.mark.parametrize(("failure", "size"), [(502, 3000), (HANG_UP, 2), (HANG_UP, 3000)])
+def test_a_receiver_that_fails_on_everything_for_a_while_gets_the_evidence(
+    start_cluster, receiver, post, failure, size
+):
+    cluster = start_cluster(nodes=1)
+    receiver.fate = lambda _: failure if len(receiver.heard) <= 6 else 200
+    cluster.client().send([(0, True)], input="flags")
+    announce(cluster.client(), 0, [(0, it, 1) for it in range(1, size)])
+    assert post(cluster, "--from", "0", "--count", "1", "--with-evidence").wait(60) == 0
+    assert [len(it["evidence"]["members"]) for it in receiver.taken] == [size]
 
 
 def test_posted_evidence_says_that_a_key_holds_a_link(start_cluster, receiver, post):

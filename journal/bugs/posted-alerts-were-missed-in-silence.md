@@ -10,13 +10,16 @@ silenced `--skip-loading`, with no gap. And at a restored cluster the command wa
 page. It posted a gap only at its end. A node compared the cluster's id only for writes, and did not answer a
 subscription until it had reached that epoch.
 
-**Fix.** After four failures that are not a refused connection, a `429` or a `503`, the alert goes without its evidence.
+**Fix.** If a message of over 64 KiB gets no reply four times, the alert is tried once without its evidence.
 The chain is saved before an epoch's first message. A gap that lasts is posted every minute. A node refuses at once a
 subscription that is meant for another cluster.
+
+**Tried first.** To leave the evidence out after any four failures. An independent test of the fix had a proxy answer
+`502` for a second, and an alert lost its evidence for good.
 
 **Not chosen.** To keep senders from marking a load would break `load` with only its input's right, and a sender can as
 well begin a real one. So a sender can still have `--skip-loading` leave epochs out, but not unannounced.
 
 **Cost.** One more synced write of the progress file in each epoch that has alerts.
 
-**Tests.** The five at the end of `acceptance/test_posted_alerts.py`.
+**Tests.** The last six of `acceptance/test_posted_alerts.py`.

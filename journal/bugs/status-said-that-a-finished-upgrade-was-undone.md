@@ -1,6 +1,6 @@
 # `status` said that a finished upgrade was undone
 
-**Fixed.**
+**Partly fixed.**
 
 **How it showed.** An independent test of the operator's tools stopped the new nodes of a rolling upgrade for 20 s. From
 then on `status` said that the upgrade was undone, which sends an operator back to a program that cannot run the job.

@@ -194,11 +194,17 @@ impl Courier {
             let rings = self.client.rings(Some(announcement.epoch)).with_text_ids();
             let why = match insist(async || rings.evidence(alert.ring.ring.clone()).await).await {
                 Ok(evidence) if evidence.chain == announcement.chain => {
-                    message["evidence"] = json!(evidence);
-                    match self.receiver.offer(&message).await {
-                        Ok(()) => return Ok(()),
-                        Err(Refusal::TooLarge) => "too-large".to_owned(),
-                        Err(Refusal::KeepsFailing) => "not-taken".to_owned(),
+                    let (mut whole, mut bare) = (message.clone(), message.clone());
+                    whole["evidence"] = json!(evidence);
+                    (bare["evidence"], bare["no_evidence"]) = (Value::Null, "not-taken".into());
+                    loop {
+                        match self.receiver.offer(&whole).await {
+                            Ok(()) => return Ok(()),
+                            Err(Refusal::TooLarge) => break "too-large".to_owned(),
+                            Err(_) if self.receiver.try_post(&bare).await => return Ok(()),
+                            // So the evidence was not the cause.
+                            Err(Refusal::KeepsFailing) => {}
+                        }
                     }
                 }
                 Ok(_) => bail!(Error::HistoryChanged { epoch: announcement.epoch }),

@@ -13,7 +13,9 @@ use tokio::time::sleep;
 const WAITS: [Duration; 2] = [Duration::from_millis(100), Duration::from_secs(5)];
 /// A mistaken `Retry-After` must not hold the alerts up until they expire.
 const LONGEST_ASKED_WAIT: Duration = Duration::from_secs(60);
-/// A receiver that closes on a large body without reading it may never get its `413` across.
+/// A receiver that closes on a body of over so many bytes without reading it may never get its `413` across.
+const LARGE_BYTES: usize = 64 << 10;
+/// That is suspected after so many posts of one have had no reply.
 const MOST_FAILURES: u32 = 4;
 
 /// Why a message was given up.
@@ -49,18 +51,21 @@ impl Receiver {
         self.post_until(message, |_| None).await.ok();
     }
 
-    /// The same, but it gives up if a smaller message might fare better.
+    /// Posts it once, and returns whether it was taken.
+    pub async fn try_post(&self, message: &Value) -> bool {
+        self.post_until(message, |_| Some(Refusal::KeepsFailing)).await.is_ok()
+    }
+
+    /// As [`Receiver::post`], but it gives up if a smaller message might fare better.
     pub async fn offer(&self, message: &Value) -> Result<(), Refusal> {
-        let mut failures = 0;
+        let (mut failures, is_large) = (0, message.to_string().len() > LARGE_BYTES);
         self.post_until(message, |reply| match reply.as_ref().map(Response::status) {
             Ok(StatusCode::PAYLOAD_TOO_LARGE) => Some(Refusal::TooLarge),
-            // These say that it takes nothing for now.
-            Ok(StatusCode::TOO_MANY_REQUESTS | StatusCode::SERVICE_UNAVAILABLE) => None,
-            Err(error) if error.is_connect() => None,
-            _ => {
+            Err(error) if is_large && !error.is_connect() => {
                 failures += 1;
                 (failures == MOST_FAILURES).then_some(Refusal::KeepsFailing)
             }
+            _ => None,
         })
         .await
     }
