@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Needs 6 GiB.
 # Runs only when named.
-"""Upgrades a nearly full cluster of release 0.5, whose nodes all pass step 1 of the changelog: over half of each is free.
+"""Upgrades a nearly full cluster of release 0.5, whose nodes each have over half of their memory free.
 
 Three nodes hold the brief's graph, and take the plain `upgrade`. $TIDEWATER_LAST names the old program.
 The script stands in for a cgroup and a supervisor: it kills a node that passes its budget, and starts it again. No node
