@@ -185,6 +185,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [shipping-ghosts](shipping-ghosts.md) | Ghosts were built as a new crate and swapped in whole. Shards are cheap, but the top's one thread could not keep up, so a few middle forests now take most of its work. |
 | [stages-around-the-rings](stages-around-the-rings.md) | Changes go straight to the rings, and an optional stage corrects the sums of the pairs that are sighted or may not connect. |
 | [stages-on-ghosts](stages-on-ghosts.md) | The stages read only the accounts whose ring has changed, and look for the rest of a ring when an alert needs it. A load now reserves for its close, and a high cost for each byte holds only for the input that showed it. |
+| [wide-labels](wide-labels.md) | A label that does not fit in 32 bits is stored apart, so format 19 opens as it is, and nothing wraps. |
 | [working-ahead](working-ahead.md) | The stages guess what only the close can tell, and put it right afterwards. |
 
 ## Clients and operators

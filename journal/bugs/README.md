@@ -310,6 +310,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [keyed-loads-could-leave-or-remove-links](keyed-loads-could-leave-or-remove-links.md) | A keyed load could leave an old link, or remove a whole source |
 | [keyed-loads-that-began-together-chose-one-era](keyed-loads-that-began-together-chose-one-era.md) | Keyed loads that began together chose one era |
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
+| [labels-wrapped-on-a-crowded-shard](labels-wrapped-on-a-crowded-shard.md) | Labels wrapped on a crowded shard, and wrong rings were announced |
 | [lapse-of-one-hub-is-reserved-on-one-worker](lapse-of-one-hub-is-reserved-on-one-worker.md) | The lapse of one flagged device's sightings is mostly unreserved |
 | [lapsed-text-ids-filled-the-memory](lapsed-text-ids-filled-the-memory.md) | Lapsed text ids filled the memory, with no sighting in force |
 | [large-batches-kill-the-nodes-at-every-replay](large-batches-kill-the-nodes-at-every-replay.md) | Three large batches, sent at once, kill the nodes for memory at every replay |

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use crate::change::Change;
-use crate::ids::{Label, Slot};
+use crate::ids::{Label, Port, Slot};
 use crate::loading::Loading;
 use crate::message::{Message, Row};
 use crate::phase::{Context, Phase};
@@ -38,7 +38,7 @@ pub struct Apply {
     /// What waits for the shard: new hubs, rows, and ghosts' labels.
     hubs: Vec<u64>,
     rows: Vec<Row>,
-    labels: Vec<(u64, Label, u32)>,
+    labels: Vec<(u64, Label, Port)>,
 }
 
 impl Apply {

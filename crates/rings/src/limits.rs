@@ -26,6 +26,10 @@ pub struct Limits {
     pub workers_a_second_middle: u32,
     /// A tree that shares so many accounts has its edges kept by its neighbours' middles.
     pub heavy: u32,
+    /// A worker with so many ports, most of them free, gives a tree one of another class before it makes more.
+    pub sparse_ports: u32,
+    /// The labels of no more ports than this are stored as narrow ones. A checkpoint needs as many as saved it.
+    pub narrow_ports: u32,
     /// A ring of so many accounts is a *giant*: its trees are not told when its name or size changes.
     pub giant: u32,
     /// Each tree is offered a move, or a merge with a neighbour, once in so many epochs.
@@ -62,6 +66,8 @@ impl Default for Limits {
             second_middles: 6,
             workers_a_second_middle: 15,
             heavy: 16,
+            sparse_ports: 1 << 21,
+            narrow_ports: u32::MAX,
             giant: 256,
             sweep: 7,
             moved: 256,
@@ -102,6 +108,8 @@ impl Limits {
             page: one_of(&[7, 50, 10_000]),
             second_middles: [0, 2, 2, 3][mix(random.get_seed()) as usize % 4],
             workers_a_second_middle: 1,
+            sparse_ports: [0, 8, 1 << 21][(mix(random.get_seed()) >> 8) as usize % 3],
+            narrow_ports: [2, 5, 50, u32::MAX][(mix(random.get_seed()) >> 16) as usize % 4],
         }
     }
 }

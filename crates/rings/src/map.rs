@@ -8,7 +8,7 @@ use std::marker::PhantomData;
 
 use foldhash::fast::FixedState;
 
-use crate::ids::PartId;
+use crate::ids::{Label, PartId, Port};
 
 pub type Map<K, V> = hashbrown::HashMap<K, V, PublicHash<K>>;
 
@@ -18,6 +18,8 @@ pub trait OwnKey {}
 /// Slots and labels, which are given out in order.
 impl OwnKey for u32 {}
 impl OwnKey for (u32, u32) {}
+impl OwnKey for (u32, Label) {}
+impl OwnKey for (Port, Label) {}
 impl OwnKey for PartId {}
 
 #[derive(Clone)]

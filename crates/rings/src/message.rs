@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{Record, Router, WorkerId, varint};
 
 use crate::id_pair;
-use crate::ids::{Home, Label, worker};
+use crate::ids::{Home, Label, Port, worker};
 use crate::look_up::Ring;
 
 /// A message that says where it goes.
@@ -45,7 +45,7 @@ pub enum Message {
     /// To the key's home.
     Apply(Home, Row),
     /// To an account's home: one of its ghosts had the label `old`, and now has the port `new`.
-    Ghost { to: Home, account: u64, old: Label, new: u32 },
+    Ghost { to: Home, account: u64, old: Label, new: Port },
     /// To an account's owner, as an epoch opens: it has moved to that home, or has been freed.
     Left { account: u64, home: Option<Home> },
     /// To a worker that has a ghost of the account, as an epoch opens.
@@ -127,20 +127,20 @@ impl Row {
 impl BorshSerialize for Message {
     #[inline]
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        let mut head = |account, number: u32, kind| {
-            id_pair::write([account, u64::from(number) << KIND_BITS | kind], NOT_A_ROW, writer)
+        let mut head = |account, number: u64, kind| {
+            id_pair::write([account, number << KIND_BITS | kind], NOT_A_ROW, writer)
         };
         match *self {
             Self::AskFar(ref row) => row.write(0, writer),
             Self::AskKey(ref row) => row.write(1, writer),
             Self::Apply(_, ref row) => row.write(2, writer),
             Self::Ghost { account, old, new, .. } => {
-                head(account, old, GHOST).and_then(|()| varint::write(&new, writer))
+                head(account, old.bits(), GHOST).and_then(|()| varint::write(&new.0, writer))
             }
-            Self::Left { account, home } => head(account, number_of(home), LEFT),
+            Self::Left { account, home } => head(account, number_of(home).into(), LEFT),
             Self::Rehome { account, home, .. } => head(account, home.into(), REHOME),
             Self::Arrive(_, ref it) => head(0, 0, ARRIVE).and_then(|()| it.serialize(writer)),
-            Self::Hub { account, home, .. } => head(account, number_of(home), HUB),
+            Self::Hub { account, home, .. } => head(account, number_of(home).into(), HUB),
         }
     }
 }
@@ -149,16 +149,19 @@ impl BorshDeserialize for Message {
     #[inline]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (pair @ [account, second], spare) = id_pair::read(reader)?;
-        let (to, number) = (0, (second >> KIND_BITS) as u32);
+        let (to, number) = (0, second >> KIND_BITS);
         Ok(match (spare, second % (1 << KIND_BITS)) {
             (0, _) => Self::AskFar(Row::read(pair, reader)?),
             (1, _) => Self::AskKey(Row::read(pair, reader)?),
             (2, _) => Self::Apply(to, Row::read(pair, reader)?),
-            (_, GHOST) => Self::Ghost { to, account, old: number, new: varint::read(reader)? },
-            (_, LEFT) => Self::Left { account, home: home_of(number) },
+            (_, GHOST) => {
+                let (old, new) = (Label::from_bits(number), Port(varint::read(reader)?));
+                Self::Ghost { to, account, old, new }
+            }
+            (_, LEFT) => Self::Left { account, home: home_of(number as u32) },
             (_, REHOME) => Self::Rehome { to, account, home: number as Home },
             (_, ARRIVE) => Self::Arrive(to, BorshDeserialize::deserialize_reader(reader)?),
-            (_, HUB) => Self::Hub { to, account, home: home_of(number) },
+            (_, HUB) => Self::Hub { to, account, home: home_of(number as u32) },
             _ => return Err(io::ErrorKind::InvalidData.into()),
         })
     }
@@ -182,7 +185,12 @@ mod tests {
                 Message::AskFar(row),
                 Message::AskKey(row),
                 Message::Apply(to, row),
-                Message::Ghost { to, account, old: any() as u32, new: any() as u32 },
+                Message::Ghost {
+                    to,
+                    account,
+                    old: Label::from_bits(any()),
+                    new: Port(any() as u32),
+                },
                 Message::Left { account, home },
                 Message::Rehome { to, account, home: any() as Home },
                 Message::Arrive(to, Box::new(arrival)),

@@ -8,6 +8,7 @@
 
 use crate::ids::{Home, Label, TOP};
 use crate::limits::Limits;
+use crate::numbering::Numbering;
 
 /// Fewer middles than this would each work as hard as one does, for the ghosts between them.
 const FEWEST: u32 = 4;
@@ -34,6 +35,9 @@ pub struct Middles {
     next: u32,
     /// A tree that shares so many accounts is heavy.
     heavy: u32,
+    /// As in the [`Limits`].
+    pub sparse_ports: u32,
+    narrow_ports: u32,
 }
 
 impl Middles {
@@ -44,7 +48,7 @@ impl Middles {
             if workers / workers_each < fewest || count < 2 { 0 } else { count }
         };
         match count(limits.workers_a_middle, (FEWEST, limits.middles), workers - 1) {
-            0 => Self::top(workers),
+            0 => Self::top(workers, limits),
             own => {
                 let unused = workers - 1 - own;
                 let next = count(
@@ -53,20 +57,27 @@ impl Middles {
                     unused,
                 );
                 let own = if next == 0 { own.min(MOST_ALONE) } else { own };
-                Self { count: own, workers, first: 1 + next, next, heavy: limits.heavy }
+                let (first, heavy) = (1 + next, limits.heavy);
+                Self { count: own, first, next, heavy, ..Self::top(workers, limits) }
             }
         }
     }
 
     /// A single forest on the top's worker, to which so many `workers` report.
-    pub fn top(workers: u32) -> Self {
-        Self { count: 1, workers, first: TOP.into(), next: 0, heavy: u32::MAX }
+    pub fn top(workers: u32, &Limits { sparse_ports, narrow_ports, .. }: &Limits) -> Self {
+        let (first, heavy) = (TOP.into(), u32::MAX);
+        Self { count: 1, workers, first, next: 0, heavy, sparse_ports, narrow_ports }
+    }
+
+    /// How the labels that it hears of are stored.
+    pub fn numbering(self) -> Numbering {
+        Numbering::new(self.workers, self.narrow_ports)
     }
 
     /// The level that hears of these middles' own trees.
     pub fn above(self) -> Self {
         match self.next {
-            0 => Self::top(self.count),
+            0 => Self { count: 1, workers: self.count, first: TOP.into(), heavy: u32::MAX, ..self },
             count => Self { count, workers: self.count, first: 1, next: 0, ..self },
         }
     }
@@ -118,13 +129,13 @@ impl Middles {
     /// The class of a label, unless it is heavy.
     #[inline]
     pub fn class_of(self, label: Label) -> Option<u32> {
-        Some(label / self.workers % self.classes()).filter(|&it| it < self.count)
+        Some(label.port().0 % self.classes()).filter(|&it| it < self.count)
     }
 
     /// The class that a worker gives a label if it knows of no better.
     #[inline]
-    pub fn usual_class(self, worker: u32) -> u32 {
-        worker % self.count
+    pub fn usual_class(self, worker: Home) -> u32 {
+        u32::from(worker) % self.count
     }
 
     /// The class of heavy labels, if a tree that shares so many accounts should have one.
@@ -135,7 +146,7 @@ impl Middles {
 
     #[inline]
     pub fn home_of(self, label: Label) -> Home {
-        self.class_of(label).unwrap_or_else(|| self.usual_class(label % self.workers)) as Home
+        self.class_of(label).unwrap_or_else(|| self.usual_class(label.worker())) as Home
     }
 
     /// The middle that keeps an edge, as the shard of `a` reports it.

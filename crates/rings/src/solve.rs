@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{Router, WorkerId, varint};
 
 use crate::apply::REPAIRED_A_MESSAGE;
-use crate::ids::{Home, Label, TOP, worker};
+use crate::ids::{Home, Label, Port, TOP, worker};
 use crate::map::Map;
 use crate::middle::Out;
 use crate::middles::Middles;
@@ -42,7 +42,7 @@ enum Contents {
     Reports(Vec<ToTop>),
     Verdicts(Vec<FromTop>),
     /// Between middles. See [`Out::labels`].
-    Labels(Vec<(Label, Label, u32)>),
+    Labels(Vec<(Label, Label, Port)>),
     /// To the top, and to a middle from the level above.
     Upward(Vec<ToTop>),
     Downward(Vec<FromTop>),

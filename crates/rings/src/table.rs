@@ -177,7 +177,7 @@ impl<V: Copy + Default + PartialEq> Table<V> {
     /// The value must not be the default.
     #[inline]
     pub fn set(&mut self, id: u64, value: V) {
-        debug_assert!(value != V::default());
+        assert!(value != V::default());
         let (hash, index) = self.hash(id);
         let part = &mut self.parts[index];
         if let Some((at, place)) = part.find(id, hash) {

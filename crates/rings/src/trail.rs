@@ -63,17 +63,16 @@ impl Trail {
         mut onward: impl FnMut(Self),
     ) {
         if let Some(next) = above.last() {
-            let to = level.worker((next % level.count) as Home);
+            let to = level.worker(next.worker());
             return onward(Self { to, step: Step::Gather(Box::new((above, labels))) });
         }
         if let Some(below) = level.below(cx.middles) {
-            labels.sort_unstable_by_key(|it| it % below.count);
+            labels.sort_unstable_by_key(|it| it.worker());
             return Self::gather(below, (labels, Vec::new()), cx, onward);
         }
-        let workers = cx.router.workers();
-        labels.sort_unstable_by_key(|it| it % workers);
-        for some in labels.chunk_by(|a, b| a % workers == b % workers) {
-            onward(Self { to: (some[0] % workers) as Home, step: Step::Labels(some.into()) });
+        labels.sort_unstable_by_key(|it| it.worker());
+        for some in labels.chunk_by(|a, b| a.worker() == b.worker()) {
+            onward(Self { to: some[0].worker(), step: Step::Labels(some.into()) });
         }
     }
 
@@ -96,8 +95,9 @@ impl Trail {
                 } else if whole.accounts == ring.size {
                     return Some(End::Trees(vec![(tier, tree)]));
                 } else {
-                    let to = cx.middles.worker(cx.middles.home_of(whole.label));
-                    onward(Self { to, step: Step::Middle(whole.label) });
+                    let label = shard.tags().label(shard.tags().port(whole));
+                    let to = cx.middles.worker(cx.middles.home_of(label));
+                    onward(Self { to, step: Step::Middle(label) });
                 }
                 None
             }
@@ -116,7 +116,7 @@ impl Trail {
             Step::Top(label) => {
                 let (top, mut above) = (cx.top.as_ref().expect("it was sent there"), Vec::new());
                 top.labels_with(label, |it| above.push(it));
-                above.sort_unstable_by_key(|it| it % cx.middles.last().count);
+                above.sort_unstable_by_key(|it| it.worker());
                 Self::gather(cx.middles.last(), (above, Vec::new()), cx, onward);
                 None
             }
@@ -124,15 +124,15 @@ impl Trail {
                 let (middle, (mut above, mut labels)) =
                     (cx.middle.as_ref().expect("it was sent there"), *lists);
                 let level = middle.level();
-                let own = above.last().map(|it| it % level.count);
-                while let Some(label) = above.pop_if(|it| Some(*it % level.count) == own) {
+                let own = above.last().map(|it| it.worker());
+                while let Some(label) = above.pop_if(|it| Some(it.worker()) == own) {
                     middle.expand(label, &mut labels);
                 }
                 Self::gather(level, (above, labels), cx, onward);
                 None
             }
             Step::Labels(labels) => {
-                let trees = labels.iter().filter_map(|&it| shard.tree_of_port(shard.port_of(it)));
+                let trees = labels.iter().filter_map(|&it| shard.tree_of_port(it.port()));
                 // A tree with seams is found by the label of its upper tree.
                 Some(End::Trees(trees.filter(|it| forest.tree(it.0, it.1).upper == 0).collect()))
             }

@@ -211,7 +211,7 @@ impl<'a> Forest<'a> {
 
     /// Adds a copy of an account, and returns its slot.
     pub fn push(&mut self, vertex: Vertex) -> u32 {
-        debug_assert!(!self.is_repairing() && self.lower.weights.is_empty());
+        assert!(!self.is_repairing() && self.lower.weights.is_empty());
         self.lower.push(vertex)
     }
 
@@ -228,7 +228,7 @@ impl<'a> Forest<'a> {
         witness: &mut impl Witness,
         change: impl FnOnce(&mut Vertex),
     ) {
-        debug_assert!(!self.is_repairing());
+        assert!(!self.is_repairing());
         let mut vertex = *self.lower.graph.at(slot);
         change(&mut vertex);
         self.lower.replace(slot, vertex, None, witness);
@@ -243,7 +243,7 @@ impl<'a> Forest<'a> {
         is_pinned: bool,
         witness: &mut impl Witness,
     ) {
-        debug_assert!(!self.is_repairing());
+        assert!(!self.is_repairing());
         let mut vertex = *self.lower.graph.at(slot);
         vertex.id = totals.least;
         vertex.set(Vertex::PINNED, is_pinned);
@@ -253,7 +253,7 @@ impl<'a> Forest<'a> {
     /// Adds to a link's sum, and returns what that was. The trees follow in the next repair.
     #[inline]
     pub fn add(&mut self, a: u32, b: u32, delta: i64, _: &mut impl Witness) -> i64 {
-        debug_assert!(!self.is_repairing());
+        assert!(!self.is_repairing());
         self.lower.add(a, b, delta)
     }
 

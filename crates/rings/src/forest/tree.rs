@@ -48,7 +48,7 @@ pub struct Tree {
     /// How many vertices it has, which is 0 if it is free, and how many of them are shared.
     pub size: u32,
     pub shared: u32,
-    /// Its vertex at the top, while it is open.
+    /// The [tag](crate::numbering::Tags) of its label, while it is open.
     pub label: u32,
     /// Its vertex in the upper forest, while it has seams. Its totals then count there.
     pub upper: u32,

@@ -230,7 +230,7 @@ impl Graph<'_> {
     /// Adds to a link's sum, and returns what that was.
     #[inline(always)]
     pub fn add(&mut self, a: u32, b: u32, delta: i64) -> i64 {
-        debug_assert!(a != b && a != 0 && b != 0);
+        assert!(a != b && a != 0 && b != 0);
         let is_shorter = self.at(a).class() <= self.at(b).class();
         let (near, far) = std::hint::select_unpredictable(is_shorter, (a, b), (b, a));
         let place = self.find(self.at(near), far);

@@ -15,7 +15,7 @@ use super::keys::in_order;
 use super::trees::walk_together;
 use crate::fetch::prefetch;
 use crate::forest::Tier;
-use crate::ids::Slot;
+use crate::ids::{Port, Slot};
 use crate::look_up::Ring;
 use crate::map::Map;
 use crate::shard::Shard;
@@ -203,7 +203,9 @@ impl<'a, 's> Comparison<'a, 's> {
                 Kind::Tree => (Tier::Lower, node.index()),
                 Kind::UpperSlot => (Tier::Lower, self.shard.forest.tree_of_upper(node.index())),
                 Kind::UpperTree => (Tier::Upper, node.index()),
-                Kind::Port => self.shard.tree_of_port(node.index()).unwrap_or((Tier::Lower, 0)),
+                Kind::Port => {
+                    self.shard.tree_of_port(Port(node.index())).unwrap_or((Tier::Lower, 0))
+                }
                 Kind::Alias => continue,
             };
             let nodes = if tier == Tier::Lower { &mut lower_nodes } else { &mut upper_nodes };

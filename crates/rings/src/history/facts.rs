@@ -10,8 +10,9 @@
 
 use crate::forest::{Tier, Tree};
 use crate::graph::Vertex;
-use crate::ids::{Label, Slot};
+use crate::ids::{Port, Slot};
 use crate::look_up::Ring;
+use crate::numbering::Tags;
 use crate::shard::Shard;
 use crate::top::Verdict;
 
@@ -113,7 +114,7 @@ impl Node {
             Kind::Tree => forest.prefetch_tree(Tier::Lower, index),
             Kind::UpperSlot => forest.graph_of(Tier::Upper).prefetch_vertex(index),
             Kind::UpperTree => forest.prefetch_tree(Tier::Upper, index),
-            Kind::Port => shard.prefetch_verdict(index),
+            Kind::Port => shard.prefetch_verdict(Port(index)),
             Kind::Alias => {}
         }
     }
@@ -130,13 +131,13 @@ pub enum Next {
 
 impl Next {
     #[inline]
-    pub fn of_tree(tree: &Tree, port_of: impl FnOnce(Label) -> u32) -> Self {
+    pub fn of_tree(tree: &Tree, tags: Tags) -> Self {
         if tree.size == 0 {
             Self::Nothing
         } else if tree.upper != 0 {
             Self::Node(Node::new(Kind::UpperSlot, tree.upper))
         } else if tree.label != 0 {
-            Self::Node(Node::new(Kind::Port, port_of(tree.label)))
+            Self::Node(Node::new(Kind::Port, tags.port(tree).0))
         } else {
             Self::Ring(tree.ring())
         }
@@ -162,12 +163,12 @@ impl Next {
     #[inline]
     pub fn now(shard: &Shard, node: Node) -> Self {
         let (forest, index) = (&shard.forest, node.index());
-        let of_tree = |tier| Self::of_tree(forest.tree(tier, index), |it| shard.port_of(it));
+        let of_tree = |tier| Self::of_tree(forest.tree(tier, index), shard.tags());
         match node.kind() {
             Kind::Tree => of_tree(Tier::Lower),
             Kind::UpperSlot => Self::of_upper_slot(forest.vertex(Tier::Upper, index)),
             Kind::UpperTree => of_tree(Tier::Upper),
-            Kind::Port => Self::of_verdict(shard.verdict(index)),
+            Kind::Port => Self::of_verdict(shard.verdict(Port(index))),
             Kind::Alias => shard.giant(index).map_or(Self::Nothing, Self::Ring),
         }
     }

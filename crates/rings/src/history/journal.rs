@@ -17,8 +17,9 @@ use super::keys::prefetch_bit;
 use super::table::{Table, fold_sign, unfold_sign};
 use crate::forest::{self, Tier, Tree};
 use crate::graph::Vertex;
-use crate::ids::{Home, Slot};
+use crate::ids::{Home, Port, Slot};
 use crate::look_up::Ring;
+use crate::numbering::Tags;
 use crate::shard::{self, Shard};
 use crate::top::Verdict;
 
@@ -28,7 +29,8 @@ const SIFTED: usize = 128;
 #[derive(Clone, Default)]
 pub struct Journal {
     pub(super) epoch: Epoch,
-    workers: u32,
+    /// Only a journal that is being written needs them, so they are not saved.
+    tags: Tags,
     /// The size of a giant.
     pub(super) giant: u32,
     pub(super) has_a_past: bool,
@@ -82,7 +84,7 @@ impl Journal {
         let first_added = shard.forest.graph().len().max(1);
         Self {
             epoch,
-            workers: shard.workers(),
+            tags: shard.tags(),
             giant,
             added: first_added..first_added,
             has_a_past: epoch > Epoch(0),
@@ -186,8 +188,8 @@ impl forest::Witness for Journal {
 
     #[inline]
     fn tree(&mut self, tier: Tier, tree: u32, before: &Tree) {
-        let workers = self.workers;
-        self.note(Node::tree(tier, tree), || Next::of_tree(before, |label| label / workers));
+        let tags = self.tags;
+        self.note(Node::tree(tier, tree), || Next::of_tree(before, tags));
     }
 }
 
@@ -200,8 +202,8 @@ impl shard::Witness for Journal {
     }
 
     #[inline]
-    fn verdict(&mut self, port: u32, old: Option<Verdict>) {
-        self.note(Node::new(Kind::Port, port), || Next::of_verdict(old));
+    fn verdict(&mut self, port: Port, old: Option<Verdict>) {
+        self.note(Node::new(Kind::Port, port.0), || Next::of_verdict(old));
     }
 
     fn giant(&mut self, alias: u32, old: Option<Ring>, continues: Option<u64>) {
@@ -243,7 +245,7 @@ impl BorshSerialize for Journal {
         let node = |it: &(Node, Next)| [it.0.0.into(), it.1.encode()[0], it.1.encode()[1]];
         let link = |it: &LinkChange| [it.ends[0].into(), it.ends[1].into(), fold_sign(it.code)];
         let packed = Packed {
-            head: (self.epoch, self.workers, self.giant, self.has_a_past, self.live_links),
+            head: (self.epoch, self.tags.workers(), self.giant, self.has_a_past, self.live_links),
             added: self.added.clone(),
             slots: Table::new(self.slots.iter().map(slot)),
             nodes: Table::new(self.nodes.iter().map(node)),
@@ -260,12 +262,11 @@ impl BorshDeserialize for Journal {
     fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
         let Packed { head, added, slots, nodes, links, departures, arrivals, giants } =
             Packed::deserialize_reader(reader)?;
-        let (epoch, workers, giant, has_a_past, live_links) = head;
+        let (epoch, _workers, giant, has_a_past, live_links) = head;
         let link =
             |[a, b, it]: [u64; 3]| LinkChange { ends: [a as _, b as _], code: unfold_sign(it) };
         let mut journal = Self {
             epoch,
-            workers,
             giant,
             has_a_past,
             live_links,

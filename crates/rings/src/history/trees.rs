@@ -6,7 +6,7 @@ use super::keys::prefetch_bit;
 use crate::fetch::push_if;
 use crate::forest::Tier;
 use crate::graph::Vertex;
-use crate::ids::Slot;
+use crate::ids::{Port, Slot};
 use crate::shard::Shard;
 use crate::top::Verdict;
 
@@ -20,7 +20,7 @@ pub fn trees_in_giants(
     shard: &Shard,
     is_wanted: impl Fn(u32) -> bool,
 ) -> impl Iterator<Item = (u32, (Tier, u32))> {
-    (0..shard.ports()).filter_map(move |port| {
+    (0..shard.ports()).map(Port).filter_map(move |port| {
         let Verdict::Giant(alias) = shard.verdict(port)? else { return None };
         let (tier, tree) = shard.tree_of_port(port).filter(|_| is_wanted(alias))?;
         (shard.forest.tree(tier, tree).upper == 0).then_some((alias, (tier, tree)))

@@ -249,7 +249,7 @@ fn write_homes(bucket: &Bucket, owner: &mut impl Owner) -> usize {
     let vertices = bucket.vertices.iter().filter(|it| it.stage != Stage::Empty);
     let (accounts, homes): (Vec<_>, Vec<_>) = vertices
         .map(|it| (it.account, it.home.filter(|_| it.stage == Stage::Placed)))
-        .inspect(|it| debug_assert!(it.1.is_some(), "the search reaches every vertex"))
+        .inspect(|it| assert!(it.1.is_some(), "the search reaches every vertex"))
         .filter_map(|(account, home)| Some((account, home?)))
         .unzip();
     for (accounts, homes) in accounts.chunks(GROUP).zip(homes.chunks(GROUP)) {

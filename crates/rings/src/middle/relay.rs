@@ -12,8 +12,9 @@ use super::holders::Holders;
 use crate::fetch::{BURST, prefetch};
 use crate::forest::{Forest, Tier, Tree, Witness};
 use crate::graph::Vertex;
-use crate::ids::{Home, Slot};
+use crate::ids::{ABSENT, Home, Port, Slot};
 use crate::look_up::Ring;
+use crate::numbering::Tags;
 use crate::shard::Verdicts;
 use crate::top::{FromTop, Labels, Verdict};
 
@@ -60,7 +61,7 @@ pub struct View<'a, 'f> {
     pub forest: &'a Forest<'f>,
     pub labels: Labels<'a>,
     pub verdicts: &'a Verdicts<'f>,
-    pub middles: u32,
+    pub tags: Tags,
 }
 
 #[derive(Default)]
@@ -117,15 +118,15 @@ impl Relay {
     }
 
     /// Notes that the top has spoken of a port, or will not.
-    pub fn hear_of(&mut self, port: u32, tree: Option<(Tier, u32)>) {
-        if (port as usize) < self.awaited.len() {
-            self.awaited.remove(port as usize);
+    pub fn hear_of(&mut self, port: Port, tree: Option<(Tier, u32)>) {
+        if port.index() < self.awaited.len() {
+            self.awaited.remove(port.index());
         }
         tree.inspect(|&(tier, tree)| self.changed_trees[tier as usize].push(tree));
     }
 
-    pub fn awaited(&self) -> Vec<u32> {
-        self.awaited.ones().map(|it| it as u32).collect()
+    pub fn awaited(&self) -> Vec<Port> {
+        self.awaited.ones().map(|it| Port(it as u32)).collect()
     }
 
     /// A lower tree goes by its own label if it has one, so that no alias of the top stands for too much at once.
@@ -135,9 +136,9 @@ impl Relay {
         if tree.label == 0 && tree.upper != 0 {
             tree = view.forest.tree(Tier::Upper, view.forest.ring_tree(number).1);
         }
-        match tree.label / view.middles {
-            0 => Some(Verdict::Ring(tree.ring())),
-            port if self.awaited.contains(port as usize) => None,
+        match view.tags.port(tree) {
+            ABSENT => Some(Verdict::Ring(tree.ring())),
+            port if self.awaited.contains(port.index()) => None,
             port => view.verdicts.of(port),
         }
     }
@@ -148,9 +149,9 @@ impl Relay {
         for tier in [Tier::Lower, Tier::Upper] {
             for trees in self.unlabelled[tier as usize].chunks(BURST) {
                 trees.iter().for_each(|&it| forest.prefetch_tree(tier, it));
-                for port in trees.iter().map(|&it| forest.tree(tier, it).label / view.middles) {
-                    if port != 0 {
-                        self.awaited.grow_and_insert(port as usize);
+                for port in trees.iter().map(|&it| view.tags.port(forest.tree(tier, it))) {
+                    if port != ABSENT {
+                        self.awaited.grow_and_insert(port.index());
                     }
                 }
             }
@@ -202,7 +203,7 @@ impl Relay {
         }
         for tree in trees.iter().map(|&it| forest.tree(Tier::Lower, it)) {
             graph.prefetch_vertex(tree.root);
-            view.verdicts.prefetch(tree.label / view.middles);
+            view.verdicts.prefetch(view.tags.port(tree));
         }
         let revised = trees.iter().filter(|&&it| self.revise(view, Tier::Lower, it).is_some());
         let revised = SmallVec::<[u32; BURST]>::from_iter(revised.copied());
@@ -265,10 +266,10 @@ impl Relay {
         if old == alias && (alias != 0 || verdict.is_none()) {
             return;
         }
-        let (label, worker) = (view.labels.label(slot), view.labels.worker(slot));
+        let label = view.labels.label(slot);
         for (alias, delta) in [(old, -1), (alias, 1)].into_iter().filter(|it| it.0 != 0) {
-            self.holders.count(alias, worker, delta);
+            self.holders.count(alias, label.worker(), delta);
         }
-        verdict.inspect(|&verdict| out(worker, FromTop::Verdict { label, verdict }));
+        verdict.inspect(|&verdict| out(label.worker(), FromTop::Verdict { label, verdict }));
     }
 }

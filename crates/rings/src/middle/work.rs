@@ -3,14 +3,15 @@
 use std::sync::Arc;
 
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use tidewater_dataflow::{Cells, Column, Scope};
+use tidewater_dataflow::Scope;
 
-use super::ghost_slots::GhostSlots;
+use super::ghost_slots::{GhostSlots, name};
 use super::relay::{Relay, View};
 use crate::fetch::{BURST, GROUP, push_if};
 use crate::forest::{Bounds, Forest, SavedForest, Tier};
-use crate::ids::{ABSENT, Home, Label};
+use crate::ids::{ABSENT, Home, Label, Port};
 use crate::middles::Middles;
+use crate::numbering::{LabelColumn, SavedLabelColumn, Tags};
 use crate::shard::{GhostLabels, SavedGhostLabels, SavedVerdicts, Sharing, Verdicts};
 use crate::top::{Batch, FromTop, Inbox, Labels, Slots, ToTop};
 
@@ -25,11 +26,12 @@ const UNTOLD: usize = if cfg!(test) { 20 } else { 1 << 17 };
 pub struct SavedMiddle {
     me: Option<Home>,
     middles: Middles,
+    tags: Tags,
     giant: u64,
     forest: SavedForest,
-    pages: Column<u32>,
+    pages: SavedLabelColumn,
     /// By slot, the label that a ghost last had there.
-    names: Column<Label>,
+    names: SavedLabelColumn,
     ghosts: SavedGhostLabels,
     verdicts: SavedVerdicts,
     derived: Arc<Mutex<Option<Derived>>>,
@@ -39,8 +41,8 @@ pub struct Middle<'a> {
     me: Home,
     saved: &'a SavedMiddle,
     forest: Forest<'a>,
-    pages: Cells<'a, u32>,
-    names: Cells<'a, Label>,
+    pages: LabelColumn<'a>,
+    names: LabelColumn<'a>,
     ghosts: GhostLabels<'a>,
     /// What the top has said of this middle's own labels.
     verdicts: Verdicts<'a>,
@@ -57,7 +59,7 @@ struct Derived {
     batch: Batch,
     /// What waits to be handled: shards' reports, ghosts' labels, and the top's news.
     reports: Inbox,
-    labels: Vec<(Label, Label, u32)>,
+    labels: Vec<(Label, Label, Port)>,
     news: Vec<(Home, Vec<FromTop>)>,
 }
 
@@ -65,7 +67,7 @@ struct Derived {
 #[derive(Default)]
 pub struct Out {
     /// For other middles: a shard's label whose home that is, with its ghost's old label and new port.
-    pub labels: Vec<(Home, (Label, Label, u32))>,
+    pub labels: Vec<(Home, (Label, Label, Port))>,
     pub reports: Vec<ToTop>,
     /// Whether it has repaired, and so must be told when the top has finished.
     pub has_repaired: bool,
@@ -76,14 +78,16 @@ impl SavedMiddle {
     pub fn new(scope: &Scope, middles: Middles, bounds: Bounds) -> Self {
         let own = middles.on(scope.worker().0 as Home);
         let middles = own.map_or(middles, |it| it.0);
+        let (below, above) = (middles.numbering(), middles.above().numbering());
         Self {
+            tags: above.tags(own.map_or(0, |it| it.1)),
             me: own.map(|it| it.1),
             middles,
             giant: bounds.giant,
             forest: SavedForest::new(scope, "middle", bounds),
-            pages: scope.column("middle pages"),
-            names: scope.column("middle names of ghosts"),
-            ghosts: SavedGhostLabels::new(scope, "middle", middles.count),
+            pages: SavedLabelColumn::new(scope, "middle pages", below),
+            names: SavedLabelColumn::new(scope, "middle names of ghosts", below),
+            ghosts: SavedGhostLabels::new(scope, "middle", above),
             verdicts: SavedVerdicts::new(scope, "middle"),
             derived: Arc::default(),
         }
@@ -104,8 +108,18 @@ impl SavedMiddle {
                 Derived {
                     generation,
                     slots: Slots::of(Labels::new(&pages, middles)),
-                    ghost_slots: GhostSlots::of(&forest, Labels::new(&pages, middles), &names),
-                    sharing: Sharing::of(&forest, &ghosts, me, middles.above(), self.giant),
+                    ghost_slots: GhostSlots::of(
+                        &forest,
+                        Labels::new(&pages, middles),
+                        names.read(),
+                    ),
+                    sharing: Sharing::of(
+                        &forest,
+                        (&ghosts, &verdicts),
+                        me,
+                        middles.above(),
+                        self.giant,
+                    ),
                     relay: Relay::of(self.view(&forest, &pages, &verdicts)),
                     batch,
                     reports,
@@ -120,11 +134,11 @@ impl SavedMiddle {
     fn view<'a, 'f>(
         &self,
         forest: &'a Forest<'f>,
-        pages: &'a [u32],
+        pages: &'a LabelColumn,
         verdicts: &'a Verdicts<'f>,
     ) -> View<'a, 'f> {
         let labels = Labels::new(pages, self.middles);
-        View { forest, labels, verdicts, middles: self.middles.count }
+        View { forest, labels, verdicts, tags: self.tags }
     }
 }
 
@@ -144,7 +158,7 @@ impl Middle<'_> {
         self.derived.reports.push(reports);
     }
 
-    pub fn hear_from_middle(&mut self, labels: Vec<(Label, Label, u32)>) {
+    pub fn hear_from_middle(&mut self, labels: Vec<(Label, Label, Port)>) {
         self.derived.labels.extend(labels);
     }
 
@@ -181,7 +195,7 @@ impl Middle<'_> {
                 return false;
             }
             let mut tell_home = |to, slot, _, old, new| {
-                out.labels.push((to, (self.names[slot as usize], old, new)));
+                out.labels.push((to, (name(self.names.read(), slot), old, new)));
                 push_if(&mut ghost_slots.doubted, new == ABSENT, slot);
             };
             sharing.publish(
@@ -189,7 +203,7 @@ impl Middle<'_> {
                 relay,
                 (&mut tell_home, &mut out.reports),
             );
-            ghost_slots.free_unused(&self.forest, &self.names);
+            ghost_slots.free_unused(&self.forest, self.names.read());
             relay.await_verdicts(self.saved.view(&self.forest, &self.pages, &self.verdicts));
         }
         self.hear_news();
@@ -247,12 +261,11 @@ impl Middle<'_> {
     }
 
     fn hear_news(&mut self) {
-        let (Derived { sharing, relay, news, .. }, count) =
-            (&mut *self.derived, self.saved.middles.count);
+        let Derived { sharing, relay, news, .. } = &mut *self.derived;
         for (from, news) in news.drain(..) {
-            self.verdicts.hear(&news, (from, count), &mut ());
+            self.verdicts.hear(&news, (from, self.me), &mut ());
             for burst in news.chunks(BURST) {
-                let port = |it: &FromTop| it.label().map(|label| label / count);
+                let port = |it: &FromTop| it.label().map(Label::port);
                 burst.iter().filter_map(port).for_each(|it| sharing.prefetch_port(it));
                 for news in burst {
                     port(news).inspect(|&it| relay.hear_of(it, sharing.tree_of_port(it)));
@@ -279,16 +292,17 @@ impl Middle<'_> {
     pub fn follow(&self, label: Label, labels: &mut Vec<Label>) -> Option<Label> {
         let slot = self.derived.slots.get(label).expect("an open tree's label is known");
         let (tier, tree) = self.forest.ring_tree(self.forest.graph().at(slot).tree);
-        let above = Some(self.forest.tree(tier, tree).label).filter(|&it| it != 0);
+        let above =
+            Some(self.saved.tags.port(self.forest.tree(tier, tree))).filter(|&it| it != ABSENT);
         if above.is_none() {
             self.list(tier, tree, labels);
         }
-        above
+        above.map(|it| self.saved.tags.label(it))
     }
 
     /// Adds the shards' labels that one of this middle's own stands for. A tree with seams is left to its upper tree.
     pub fn expand(&self, above: Label, labels: &mut Vec<Label>) {
-        let tree = self.derived.sharing.tree_of_port(above / self.saved.middles.count);
+        let tree = self.derived.sharing.tree_of_port(above.port());
         let whole = tree.filter(|&(tier, tree)| self.forest.tree(tier, tree).upper == 0);
         whole.inspect(|&(tier, tree)| self.list(tier, tree, labels));
     }
@@ -306,9 +320,16 @@ impl Middle<'_> {
     /// Between epochs: checks that a restore would rebuild what this middle has told, and that no ghost has leaked.
     pub fn check_derived(&self) {
         let (level, giant) = (self.saved.middles, self.saved.giant);
-        let sharing = Sharing::of(&self.forest, &self.ghosts, self.me, level.above(), giant);
+        let sharing = Sharing::of(
+            &self.forest,
+            (&self.ghosts, &self.verdicts),
+            self.me,
+            level.above(),
+            giant,
+        );
         self.derived.sharing.check_against(&sharing);
-        let ghosts = GhostSlots::of(&self.forest, Labels::new(&self.pages, level), &self.names);
+        let ghosts =
+            GhostSlots::of(&self.forest, Labels::new(&self.pages, level), self.names.read());
         assert_eq!(self.derived.ghost_slots.counts(), ghosts.counts());
     }
 }

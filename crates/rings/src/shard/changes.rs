@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::{COUNTED, Derived, Shard, Witness};
 use crate::fetch::GROUP;
 use crate::graph::Vertex;
-use crate::ids::{Home, Label, Slot};
+use crate::ids::{Home, Label, Port, Slot};
 use crate::message::{Message, Row};
 use crate::route;
 use crate::top::{FromTop, ToTop};
@@ -101,7 +101,7 @@ impl Shard<'_> {
     }
 
     /// Hears of the labels of ghosts whose home is here: each account, with the old label and the new port.
-    pub fn hear_from_ghosts(&mut self, news: &[(u64, Label, u32)], witness: &mut impl Witness) {
+    pub fn hear_from_ghosts(&mut self, news: &[(u64, Label, Port)], witness: &mut impl Witness) {
         for group in news.chunks(GROUP) {
             let found = self.find_or_make(group.iter().map(|it| it.0), witness);
             let Derived { slots, sharing, .. } = &mut *self.derived;
@@ -205,6 +205,6 @@ impl Shard<'_> {
     }
 
     pub fn hear_from_middle(&mut self, middle: Home, news: &[FromTop], witness: &mut impl Witness) {
-        self.verdicts.hear(news, (middle, self.saved.workers), witness);
+        self.verdicts.hear(news, (middle, self.saved.me), witness);
     }
 }

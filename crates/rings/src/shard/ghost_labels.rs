@@ -4,40 +4,60 @@ use tidewater_dataflow::{Cells, Column, Locked, Scope, State};
 
 use crate::fetch::prefetch;
 use crate::ids::{ABSENT, Label, Slot};
+use crate::numbering::{NO_LABEL, Numbering};
 
-/// In place of a label: the account has several ghosts.
-const SEVERAL: Label = Label::MAX;
+/// In place of a label's number: the account has several ghosts with narrow labels.
+const SEVERAL: u32 = NO_LABEL;
 
 #[derive(Clone)]
 pub struct SavedGhostLabels {
-    workers: u32,
-    only: Column<Label>,
-    several: State<Slot, Vec<Label>>,
+    numbering: Numbering,
+    only: Column<u32>,
+    several: State<Slot, Vec<u32>>,
+    wide: State<Slot, Vec<u64>>,
 }
 
 pub struct GhostLabels<'a> {
-    workers: u32,
-    /// By slot: 0, the label of its only ghost, or [`SEVERAL`]. It may be shorter than the graph.
-    only: Cells<'a, Label>,
+    numbering: Numbering,
+    /// By slot: 0, the number of its only narrow label, or [`SEVERAL`]. It may be shorter than the graph.
+    only: Cells<'a, u32>,
     /// In the order of their workers.
-    several: Locked<'a, Slot, Vec<Label>>,
+    several: Locked<'a, Slot, Vec<u32>>,
+    /// The bits of the wide labels that a slot has besides, in the same order, and whether there may be any.
+    wide: Locked<'a, Slot, Vec<u64>>,
+    has_wide: bool,
 }
 
 impl SavedGhostLabels {
-    /// The ghosts are on so many `workers`.
-    pub fn new(scope: &Scope, name: &str, workers: u32) -> Self {
-        let only = scope.column(&format!("{name} ghost labels"));
-        Self { workers, only, several: scope.local(&format!("{name} labels of several ghosts")) }
+    pub fn new(scope: &Scope, name: &str, numbering: Numbering) -> Self {
+        Self {
+            numbering,
+            only: scope.column(&format!("{name} ghost labels")),
+            several: scope.local(&format!("{name} labels of several ghosts")),
+            wide: scope.local(&format!("{name} wide labels of ghosts")),
+        }
     }
 
     pub fn lock(&self) -> GhostLabels<'_> {
-        GhostLabels { workers: self.workers, only: self.only.lock(), several: self.several.lock() }
+        let (only, several, wide) = (self.only.lock(), self.several.lock(), self.wide.lock());
+        GhostLabels { numbering: self.numbering, only, several, has_wide: !wide.is_empty(), wide }
     }
 }
 
 impl GhostLabels<'_> {
     #[inline]
-    pub fn of(&self, slot: Slot) -> &[Label] {
+    pub fn of(&self, slot: Slot) -> impl Iterator<Item = Label> {
+        let narrow = self.narrow(slot).iter().map(|&it| self.numbering.label(it));
+        narrow.chain(self.wide(slot).iter().map(|&it| Label::from_bits(it)))
+    }
+
+    #[inline]
+    pub fn count(&self, slot: Slot) -> usize {
+        self.narrow(slot).len() + self.wide(slot).len()
+    }
+
+    #[inline]
+    fn narrow(&self, slot: Slot) -> &[u32] {
         match self.only.get(slot as usize) {
             None | Some(0) => &[],
             Some(&SEVERAL) => self.several.get(&slot).expect("its ghosts are listed"),
@@ -46,8 +66,8 @@ impl GhostLabels<'_> {
     }
 
     #[inline]
-    pub fn is_empty(&self, slot: Slot) -> bool {
-        self.only.get(slot as usize).is_none_or(|&it| it == 0)
+    fn wide(&self, slot: Slot) -> &[u64] {
+        if self.has_wide { self.wide.get(&slot).map_or(&[], |it| it) } else { &[] }
     }
 
     #[inline]
@@ -56,13 +76,45 @@ impl GhostLabels<'_> {
     }
 
     /// Replaces one worker's label, provided that it is `old`. Either may have the port [`ABSENT`].
+    #[inline]
     pub fn replace(&mut self, slot: Slot, old: Label, new: Label) -> bool {
-        let (workers, labels) = (self.workers, self.of(slot));
+        match [old, new].map(|it| self.numbering.number(it)) {
+            [Some(old), Some(new)] if self.wide(slot).is_empty() => {
+                self.replace_narrow(slot, old, new)
+            }
+            _ => self.replace_any(slot, old, new),
+        }
+    }
+
+    #[cold]
+    fn replace_any(&mut self, slot: Slot, old: Label, new: Label) -> bool {
+        let (numbering, wide) = (self.numbering, self.wide(slot));
+        let absent = numbering.number(old.with(ABSENT)).expect("the first ports are narrow");
+        let found = wide.binary_search_by_key(&old.worker(), |&it| Label::from_bits(it).worker());
+        match (found, numbering.number(old)) {
+            (Ok(at), None) if wide[at] == old.bits() => match wide.len() {
+                1 => _ = self.wide.remove(&slot),
+                _ => _ = self.wide.get_mut(&slot).expect("it was found").remove(at),
+            },
+            (Err(_), Some(old)) if self.replace_narrow(slot, old, absent) => {}
+            _ => return false,
+        }
+        if let Some(new) = numbering.number(new) {
+            return self.replace_narrow(slot, absent, new);
+        }
+        let (Ok(at) | Err(at)) = found;
+        self.wide.get_or_insert_with(slot, Vec::new).insert(at, new.bits());
+        self.has_wide = true;
+        true
+    }
+
+    fn replace_narrow(&mut self, slot: Slot, old: u32, new: u32) -> bool {
+        let (workers, labels) = (self.numbering.workers(), self.narrow(slot));
         let found = labels.binary_search_by_key(&(old % workers), |it| it % workers);
-        if found.map_or(old / workers != ABSENT, |at| labels[at] != old) {
+        if found.map_or(old / workers != ABSENT.0, |at| labels[at] != old) {
             return false;
         }
-        match (found, new / workers == ABSENT, labels) {
+        match (found, new / workers == ABSENT.0, labels) {
             (Ok(_), true, [_]) => self.set_only(slot, 0),
             (Ok(at), true, &[a, b]) => {
                 self.several.remove(&slot);
@@ -82,22 +134,23 @@ impl GhostLabels<'_> {
     }
 
     pub fn clear(&mut self, slot: Slot) {
-        if self.of(slot).len() > 1 {
+        if self.narrow(slot).len() > 1 {
             self.several.remove(&slot);
         }
-        if !self.is_empty(slot) {
+        if self.only.get(slot as usize).is_some_and(|&it| it != 0) {
             self.set_only(slot, 0);
+        }
+        if self.has_wide {
+            self.wide.remove(&slot);
         }
     }
 
-    fn list(&mut self, slot: Slot) -> &mut Vec<Label> {
+    fn list(&mut self, slot: Slot) -> &mut Vec<u32> {
         self.several.get_mut(&slot).expect("its ghosts are listed")
     }
 
-    fn set_only(&mut self, slot: Slot, label: Label) {
-        if let Some(more) = (slot + 1).checked_sub(self.only.len() as u32).filter(|&it| it > 0) {
-            self.only.push_zeros(more);
-        }
-        *self.only.at_mut(slot) = label;
+    fn set_only(&mut self, slot: Slot, number: u32) {
+        self.only.grow_to(slot + 1);
+        *self.only.at_mut(slot) = number;
     }
 }

@@ -28,10 +28,11 @@ pub use self::witness::Witness;
 use crate::directory::{Directory, SavedDirectory};
 use crate::forest::{Bounds, Forest, SavedForest, Tier};
 use crate::hubs::{Hubs, SavedHubs};
-use crate::ids::{Home, Label, Slot};
+use crate::ids::{Home, Label, Port, Slot};
 use crate::limits::Limits;
 use crate::look_up::Ring;
 use crate::middles::Middles;
+use crate::numbering::Tags;
 use crate::top::Verdict;
 
 /// Changes are counted for so many slots together.
@@ -41,6 +42,7 @@ const COUNTED: usize = 1 << 12;
 pub struct SavedShard {
     me: Home,
     workers: u32,
+    tags: Tags,
     limits: Limits,
     secret: u64,
     forest: SavedForest,
@@ -85,41 +87,46 @@ pub struct Counts {
 impl SavedShard {
     pub fn new(scope: &Scope, limits: &Limits) -> Self {
         let bounds = Bounds { small: limits.small, full: limits.full, giant: limits.giant.into() };
+        // So does their number, which ends ranges of homes.
+        Home::try_from(scope.workers()).expect("a home fits in two bytes");
+        let me = scope.worker().0 as Home;
+        let numbering = Middles::new(scope.workers(), limits).numbering();
         Self {
-            me: Home::try_from(scope.worker().0).expect("a home fits in two bytes"),
+            me,
+            tags: numbering.tags(me),
             workers: scope.workers(),
             limits: *limits,
             secret: scope.hasher().stable_hash("slots"),
             forest: SavedForest::new(scope, "shard", bounds),
             directory: SavedDirectory::new(scope),
             hubs: SavedHubs::new(scope),
-            ghosts: SavedGhostLabels::new(scope, "shard", scope.workers()),
+            ghosts: SavedGhostLabels::new(scope, "shard", numbering),
             verdicts: SavedVerdicts::new(scope, "shard"),
             derived: Arc::default(),
         }
     }
 
-    fn sharing_of(&self, forest: &Forest, ghosts: &GhostLabels) -> Sharing {
+    fn sharing_of(&self, forest: &Forest, heard: (&GhostLabels, &Verdicts)) -> Sharing {
         let middles = Middles::new(self.workers, &self.limits);
-        Sharing::of(forest, ghosts, self.me, middles, self.limits.giant.into())
+        Sharing::of(forest, heard, self.me, middles, self.limits.giant.into())
     }
 
     pub fn lock(&self) -> Shard<'_> {
         let (mut derived, forest) = (self.derived.lock(), self.forest.lock());
-        let (ghosts, generation) = (self.ghosts.lock(), forest.generation());
+        let (ghosts, verdicts) = (self.ghosts.lock(), self.verdicts.lock());
+        let generation = forest.generation();
         derived.take_if(|it| it.generation != generation);
         let derived = MutexGuard::map(derived, |it| {
             it.get_or_insert_with(|| Derived {
                 generation,
                 slots: Slots::of(&forest, self.secret),
-                sharing: self.sharing_of(&forest, &ghosts),
+                sharing: self.sharing_of(&forest, (&ghosts, &verdicts)),
                 counts: Counts::default(),
                 live_links: live_ends(&forest) / 2,
                 changed: Vec::new(),
             })
         });
         let (directory, hubs) = (self.directory.lock(), self.hubs.lock());
-        let verdicts = self.verdicts.lock();
         Shard { saved: self, forest, directory, hubs, ghosts, verdicts, derived }
     }
 }
@@ -131,10 +138,6 @@ fn live_ends(forest: &Forest) -> u64 {
 impl Shard<'_> {
     pub fn me(&self) -> Home {
         self.saved.me
-    }
-
-    pub fn workers(&self) -> u32 {
-        self.saved.workers
     }
 
     /// How many vertices it has, ghosts included.
@@ -166,11 +169,11 @@ impl Shard<'_> {
 
     /// On an account's home: every other worker that has one of its links, whatever the sign of its sum.
     pub fn ghosts(&self, slot: Slot) -> impl Iterator<Item = Home> {
-        self.ghost_labels(slot).iter().map(|it| (it % self.saved.workers) as Home)
+        self.ghost_labels(slot).map(Label::worker)
     }
 
     /// The labels of those ghosts.
-    pub fn ghost_labels(&self, slot: Slot) -> &[Label] {
+    pub fn ghost_labels(&self, slot: Slot) -> impl Iterator<Item = Label> {
         self.ghosts.of(slot)
     }
 
@@ -188,9 +191,10 @@ impl Shard<'_> {
         Counts { made: self.derived.slots.made, ..self.derived.counts }
     }
 
+    /// Tells its trees' ports.
     #[inline]
-    pub fn port_of(&self, label: Label) -> u32 {
-        label / self.saved.workers
+    pub fn tags(&self) -> Tags {
+        self.saved.tags
     }
 
     /// Every port that is in use, or has a verdict, is below this.
@@ -198,17 +202,17 @@ impl Shard<'_> {
         self.verdicts.ports().max(self.derived.sharing.ports())
     }
 
-    pub fn tree_of_port(&self, port: u32) -> Option<(Tier, u32)> {
+    pub fn tree_of_port(&self, port: Port) -> Option<(Tier, u32)> {
         self.derived.sharing.tree_of_port(port)
     }
 
     #[inline]
-    pub fn prefetch_verdict(&self, port: u32) {
+    pub fn prefetch_verdict(&self, port: Port) {
         self.verdicts.prefetch(port);
     }
 
     #[inline]
-    pub fn verdict(&self, port: u32) -> Option<Verdict> {
+    pub fn verdict(&self, port: Port) -> Option<Verdict> {
         self.verdicts.of(port)
     }
 
@@ -224,7 +228,7 @@ impl Shard<'_> {
         if tree.label == 0 {
             return tree.ring();
         }
-        match self.verdict(self.port_of(tree.label)).expect("every label has a verdict") {
+        match self.verdict(self.tags().port(tree)).expect("every label has a verdict") {
             Verdict::Ring(ring) => ring,
             Verdict::Giant(alias) => self.giant(alias).expect("its holders know a giant"),
         }
@@ -245,7 +249,7 @@ impl Shard<'_> {
     pub fn check_derived(&self) {
         assert!(!self.needs_repair());
         assert_eq!(2 * self.live_links(), live_ends(&self.forest));
-        let rebuilt = self.saved.sharing_of(&self.forest, &self.ghosts);
+        let rebuilt = self.saved.sharing_of(&self.forest, (&self.ghosts, &self.verdicts));
         self.derived.sharing.check_against(&rebuilt);
     }
 }

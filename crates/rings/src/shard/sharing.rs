@@ -12,47 +12,49 @@ use tidewater_dataflow::Array;
 use super::edges::Edges;
 use super::ghost_labels::GhostLabels;
 use super::ports::Ports;
+use super::verdicts::Verdicts;
 use crate::fetch::{BURST, GROUP, prefetch};
 use crate::forest::{Forest, Tier, Totals, Witness};
 use crate::graph::Vertex;
-use crate::ids::{ABSENT, FIRST_PORT, Home, IN_NO_TREE, Label, Slot};
+use crate::ids::{ABSENT, FIRST_PORT, Home, IN_NO_TREE, Label, Port, Slot};
 use crate::map::Map;
 use crate::middles::Middles;
+use crate::numbering::Tags;
 use crate::top::ToTop;
 
 pub struct Sharing {
-    me: u32,
-    workers: u32,
+    me: Home,
+    tags: Tags,
     middles: Middles,
     giant: u64,
     /// By slot, the port that others know for it.
-    told: Array<u32>,
+    told: Array<Port>,
     /// The vertices whose port may have changed, besides those that the forest knows of.
     doubted: Vec<Slot>,
     /// By vertex of the upper forest: the ports of its tree and of its upper tree, if the top has that edge.
-    lifted: Vec<[u32; 2]>,
+    lifted: Vec<[Port; 2]>,
     ports: Ports,
     edges: Edges,
     /// Ghosts' messages that have overtaken others: the new ports, by slot and old label.
-    early: Map<(Slot, Label), SmallVec<[u32; 2]>>,
+    early: Map<(Slot, Label), SmallVec<[Port; 2]>>,
 }
 
 impl Sharing {
     pub fn of(
         forest: &Forest,
-        ghosts: &GhostLabels,
+        (ghosts, verdicts): (&GhostLabels, &Verdicts),
         me: Home,
         middles: Middles,
         giant: u64,
     ) -> Self {
         let (told, doubted, lifted, early) = Default::default();
-        let (me, workers) = (me.into(), middles.workers);
-        let (ports, edges) = (Ports::of(forest, middles), Edges::new(workers));
-        let mut it =
-            Self { me, workers, middles, giant, told, doubted, lifted, ports, edges, early };
+        let tags = middles.numbering().tags(me);
+        let ports = Ports::of(forest, verdicts, tags, middles);
+        let edges = Edges::new(middles.numbering());
+        let mut it = Self { me, tags, middles, giant, told, doubted, lifted, ports, edges, early };
         (0..forest.graph().len()).for_each(|slot| *it.told(slot) = it.port_of(forest, slot));
         for (&port, slot) in it.told.iter().zip(0..) {
-            ghosts.of(slot).iter().for_each(|&ghost| it.edges.count(port, ghost, 1));
+            ghosts.of(slot).for_each(|ghost| it.edges.count(port, ghost, 1));
         }
         (1..forest.graph_of(Tier::Upper).len()).for_each(|slot| it.lift(forest, slot));
         it.edges.settle(|_, _, _| {});
@@ -63,7 +65,9 @@ impl Sharing {
     pub fn check_against(&self, rebuilt: &Self) {
         let told = |it: &Self, slot: u32| it.told.get(slot as usize).copied().unwrap_or(ABSENT);
         assert!((0..rebuilt.told.len() as u32).all(|it| told(self, it) == told(rebuilt, it)));
-        assert!((0..self.ports()).all(|it| self.tree_of_port(it) == rebuilt.tree_of_port(it)));
+        assert!(
+            (0..self.ports()).map(Port).all(|it| self.tree_of_port(it) == rebuilt.tree_of_port(it))
+        );
         assert!(self.edges.is_like(&rebuilt.edges));
     }
 
@@ -72,12 +76,12 @@ impl Sharing {
         self.early = Map::default();
     }
 
-    pub fn tree_of_port(&self, port: u32) -> Option<(Tier, u32)> {
+    pub fn tree_of_port(&self, port: Port) -> Option<(Tier, u32)> {
         self.ports.tree(port)
     }
 
     #[inline]
-    pub fn prefetch_port(&self, port: u32) {
+    pub fn prefetch_port(&self, port: Port) {
         self.ports.prefetch(port);
     }
 
@@ -117,25 +121,25 @@ impl Sharing {
     }
 
     #[inline]
-    fn told(&mut self, slot: Slot) -> &mut u32 {
-        const { assert!(ABSENT == 0) };
+    fn told(&mut self, slot: Slot) -> &mut Port {
+        const { assert!(ABSENT.0 == 0) };
         self.told.grow_to(slot as usize + 1);
         &mut self.told[slot as usize]
     }
 
     #[inline]
-    fn label(&self, port: u32) -> Label {
-        port * self.workers + self.me
+    fn label(&self, port: Port) -> Label {
+        self.tags.label(port)
     }
 
     /// The port that others should know for a vertex.
     #[inline]
-    fn port_of(&self, forest: &Forest, slot: Slot) -> u32 {
+    fn port_of(&self, forest: &Forest, slot: Slot) -> Port {
         let vertex = forest.graph().at(slot);
         match vertex.tree {
             0 if vertex.home().is_some() && vertex.has_ends() => IN_NO_TREE,
             tree if tree != 0 && vertex.is_shared() => {
-                forest.tree(Tier::Lower, tree).label / self.workers
+                self.tags.port(forest.tree(Tier::Lower, tree))
             }
             _ => ABSENT,
         }
@@ -150,7 +154,7 @@ impl Sharing {
         witness: &mut impl Witness,
     ) {
         let port = std::mem::take(self.told(slot));
-        ghosts.of(slot).iter().for_each(|&it| self.edges.count(port, it, -1));
+        ghosts.of(slot).for_each(|it| self.edges.count(port, it, -1));
         ghosts.clear(slot);
         forest.update(slot, witness, |it| {
             it.set(Vertex::SPARE, false);
@@ -165,13 +169,13 @@ impl Sharing {
         &mut self,
         (forest, ghosts): (&mut Forest, &mut GhostLabels),
         slot: Slot,
-        (mut old, mut port): (Label, u32),
+        (mut old, mut port): (Label, Port),
         witness: &mut impl Witness,
     ) {
-        let (workers, own, vertex) = (self.workers, *self.told(slot), forest.graph().at(slot));
-        let (first, had) = (old / workers, (vertex.ghosts(), vertex.is(Vertex::SPARE)));
+        let (own, vertex) = (*self.told(slot), forest.graph().at(slot));
+        let (first, had) = (old.port(), (vertex.ghosts(), vertex.is(Vertex::SPARE)));
         loop {
-            let new = port * workers + old % workers;
+            let new = old.with(port);
             if !ghosts.replace(slot, old, new) {
                 return self.early.entry((slot, old)).or_default().push(port);
             }
@@ -185,7 +189,7 @@ impl Sharing {
         }
         let in_trees = had.0 + u16::from(port >= FIRST_PORT) - u16::from(first >= FIRST_PORT);
         let is_any_in_no_tree = match first {
-            IN_NO_TREE => ghosts.of(slot).len() > usize::from(in_trees),
+            IN_NO_TREE => ghosts.count(slot) > usize::from(in_trees),
             _ => had.1 || port == IN_NO_TREE,
         };
         if (in_trees, is_any_in_no_tree) != had {
@@ -197,7 +201,7 @@ impl Sharing {
     }
 
     #[inline]
-    fn take_early(&mut self, slot: Slot, old: Label) -> Option<u32> {
+    fn take_early(&mut self, slot: Slot, old: Label) -> Option<Port> {
         if self.early.is_empty() {
             return None;
         }
@@ -215,7 +219,7 @@ impl Sharing {
         &mut self,
         (forest, ghosts): (&mut Forest, &GhostLabels),
         witness: &mut impl Witness,
-        (out, top): (&mut impl FnMut(Home, Slot, u64, Label, u32), &mut Vec<ToTop>),
+        (out, top): (&mut impl FnMut(Home, Slot, u64, Label, Port), &mut Vec<ToTop>),
     ) {
         let (mut moved, mut lifts) =
             (forest.take_moved(Tier::Lower), forest.take_moved(Tier::Upper));
@@ -245,9 +249,8 @@ impl Sharing {
             self.prefetch_all(forest, ghosts, group.iter().copied());
             group.iter().for_each(|&slot| self.publish_port(forest, ghosts, slot, out));
         }
-        let (me, workers) = (self.me, self.workers);
-        self.edges
-            .settle(|port, b, delta| top.push(ToTop::Edge { a: port * workers + me, b, delta }));
+        let tags = self.tags;
+        self.edges.settle(|port, b, delta| top.push(ToTop::Edge { a: tags.label(port), b, delta }));
     }
 
     #[inline]
@@ -258,7 +261,7 @@ impl Sharing {
         trees: impl Iterator<Item = u32> + Clone,
     ) {
         trees.clone().for_each(|it| forest.prefetch_tree(tier, it));
-        trees.for_each(|it| self.ports.prefetch(forest.tree(tier, it).label / self.workers));
+        trees.for_each(|it| self.ports.prefetch(self.tags.port(forest.tree(tier, it))));
     }
 
     /// For the trees that are about to get a label, in order: the class that is likeliest to be their neighbour's.
@@ -277,8 +280,8 @@ impl Sharing {
                 let before =
                     (told >= FIRST_PORT).then(|| middles.class_of(self.label(told))).flatten();
                 let beside = || match vertex.home() {
-                    Some(home) => Some(middles.usual_class(home.into())),
-                    None => middles.class_of(*ghosts.of(slot).first()?),
+                    Some(home) => Some(middles.usual_class(home)),
+                    None => middles.class_of(ghosts.of(slot).next()?),
                 };
                 wishes.extend(before.or_else(beside).map(|class| (vertex.tree, class)));
             }
@@ -301,29 +304,30 @@ impl Sharing {
         top: &mut Vec<ToTop>,
     ) -> bool {
         let tree = forest.tree(tier, number);
-        let (old, totals, is_open) = (tree.label, tree.own_totals(), forest.is_open(tree));
+        let (old, totals, is_open) =
+            (self.tags.port(tree), tree.own_totals(), forest.is_open(tree));
         let heavy = self.middles.heavy_class(tree.shared).filter(|_| tier == Tier::Lower);
-        let becomes_heavy = old != 0 && heavy.is_some() && self.middles.class_of(old).is_some();
-        let mut label = old;
-        if old != 0 && (becomes_heavy || !is_open) {
-            self.ports.give_back(old / self.workers);
+        let becomes_heavy =
+            old != ABSENT && heavy.is_some() && self.middles.class_of(self.label(old)).is_some();
+        let mut port = old;
+        if old != ABSENT && (becomes_heavy || !is_open) {
+            self.ports.give_back(old, (tier, number));
             // A giant's label is kept even with no edge.
             if told.accounts >= self.giant {
-                top.push(ToTop::Totals { label, totals: Totals::NONE });
+                top.push(ToTop::Totals { label: self.label(old), totals: Totals::NONE });
             }
-            label = 0;
+            port = ABSENT;
         }
-        if is_open && label == 0 {
+        if is_open && port == ABSENT {
             let wish = || Some(wishes[wishes.binary_search_by_key(&number, |it| it.0).ok()?].1);
             let class = heavy.or_else(wish).unwrap_or_else(|| self.middles.usual_class(self.me));
-            let port = self.ports.take(class, (tier, number));
-            label = self.label(port);
+            port = self.ports.take(class, (tier, number));
         }
-        if label != old {
-            forest.set_label(tier, number, label, witness);
+        if port != old {
+            forest.set_label(tier, number, if is_open { self.tags.tag(port) } else { 0 }, witness);
         }
-        if is_open && (label != old || totals != told) {
-            top.push(ToTop::Totals { label, totals });
+        if is_open && (port != old || totals != told) {
+            top.push(ToTop::Totals { label: self.label(port), totals });
         }
         becomes_heavy
     }
@@ -332,12 +336,11 @@ impl Sharing {
     /// that to the label of its upper tree, which has the totals.
     fn lift(&mut self, forest: &Forest, slot: Slot) {
         let vertex = forest.vertex(Tier::Upper, slot);
-        let labels = || {
+        let ports = || {
             let lower = forest.tree(Tier::Lower, forest.tree_of_upper(slot));
-            [lower.label, forest.tree(Tier::Upper, vertex.tree).label]
+            [lower, forest.tree(Tier::Upper, vertex.tree)].map(|it| self.tags.port(it))
         };
-        let new =
-            if vertex.is_shared() { labels().map(|it| it / self.workers) } else { [ABSENT; 2] };
+        let new = if vertex.is_shared() { ports() } else { [ABSENT; 2] };
         self.lifted.resize(self.lifted.len().max(slot as usize + 1), [ABSENT; 2]);
         let old = std::mem::replace(&mut self.lifted[slot as usize], new);
         if old != new {
@@ -352,7 +355,7 @@ impl Sharing {
         forest: &Forest,
         ghosts: &GhostLabels,
         slot: Slot,
-        out: &mut impl FnMut(Home, Slot, u64, Label, u32),
+        out: &mut impl FnMut(Home, Slot, u64, Label, Port),
     ) {
         let (vertex, new) = (forest.graph().at(slot), self.port_of(forest, slot));
         let old = std::mem::replace(self.told(slot), new);
@@ -360,7 +363,7 @@ impl Sharing {
         } else if let Some(to) = vertex.home() {
             out(to, slot, vertex.id, self.label(old), new);
         } else {
-            for &ghost in ghosts.of(slot) {
+            for ghost in ghosts.of(slot) {
                 self.edges.count(old, ghost, -1);
                 self.edges.count(new, ghost, 1);
             }

@@ -5,7 +5,7 @@ use tidewater_dataflow::{Cells, Column, Locked, Scope, State};
 
 use super::witness::Witness;
 use crate::fetch::GROUP;
-use crate::ids::Home;
+use crate::ids::{Home, Port};
 use crate::look_up::Ring;
 use crate::top::{FromTop, Giant, Verdict};
 
@@ -36,7 +36,8 @@ impl Cell {
     fn of(verdict: Verdict) -> Self {
         match verdict {
             Verdict::Ring(Ring { id, size }) => {
-                Self { id: [id as u32, (id >> 32) as u32], size: size as u32 }
+                let size = u32::try_from(size).expect("a larger ring would be a giant");
+                Self { id: [id as u32, (id >> 32) as u32], size }
             }
             Verdict::Giant(alias) => Self { id: [alias, 0], size: GIANT },
         }
@@ -58,8 +59,8 @@ impl SavedVerdicts {
 
 impl Verdicts<'_> {
     #[inline]
-    pub fn of(&self, port: u32) -> Option<Verdict> {
-        let &Cell { id: [low, high], size } = self.by_port.get(port as usize)?;
+    pub fn of(&self, port: Port) -> Option<Verdict> {
+        let &Cell { id: [low, high], size } = self.by_port.get(port.index())?;
         let id = u64::from(high) << 32 | u64::from(low);
         match size {
             0 => None,
@@ -69,8 +70,8 @@ impl Verdicts<'_> {
     }
 
     #[inline]
-    pub fn prefetch(&self, port: u32) {
-        crate::fetch::prefetch(&self.by_port, port as usize);
+    pub fn prefetch(&self, port: Port) {
+        crate::fetch::prefetch(&self.by_port, port.index());
     }
 
     #[inline]
@@ -83,35 +84,24 @@ impl Verdicts<'_> {
         self.by_port.len() as u32
     }
 
-    /// The news is `from` a middle, or from the top as 0. Its labels are of so many `workers`.
-    pub fn hear(
-        &mut self,
-        news: &[FromTop],
-        (from, workers): (Home, u32),
-        witness: &mut impl Witness,
-    ) {
+    /// The news is `from` a middle, or from the top as 0. It is for the labels of `me`.
+    pub fn hear(&mut self, news: &[FromTop], (from, me): (Home, Home), witness: &mut impl Witness) {
         for group in news.chunks(GROUP) {
-            let cell = |it: &FromTop| self.by_port.get((it.label()? / workers) as usize);
+            let cell = |it: &FromTop| self.by_port.get(it.label()?.port().index());
             tidewater_dataflow::prefetch(group.iter().filter_map(cell));
-            group.iter().for_each(|&it| self.hear_one(it, (from, workers), witness));
+            group.iter().for_each(|&it| self.hear_one(it, (from, me), witness));
         }
     }
 
-    fn hear_one(
-        &mut self,
-        news: FromTop,
-        (from, workers): (Home, u32),
-        witness: &mut impl Witness,
-    ) {
+    fn hear_one(&mut self, news: FromTop, (from, me): (Home, Home), witness: &mut impl Witness) {
         match news {
             FromTop::Verdict { label, verdict } => {
-                let (port, cell) = (label / workers, Cell::of(verdict));
-                if port >= self.ports() {
-                    self.by_port.push_zeros(port + 1 - self.ports());
-                }
-                if self.by_port[port as usize] != cell {
+                let (port, cell) = (label.port(), Cell::of(verdict));
+                assert!(label.worker() == me, "a verdict goes to its label's worker");
+                self.by_port.grow_to(port.0 + 1);
+                if self.by_port[port.index()] != cell {
                     witness.verdict(port, self.of(port));
-                    *self.by_port.at_mut(port) = cell;
+                    *self.by_port.at_mut(port.0) = cell;
                 }
             }
             FromTop::Giant(Giant { alias, ring, continues }) => {

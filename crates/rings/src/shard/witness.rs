@@ -1,6 +1,6 @@
 //! What a shard tells of its changes, so that the past can be read.
 
-use crate::ids::{Home, Slot};
+use crate::ids::{Home, Port, Slot};
 use crate::look_up::Ring;
 use crate::top::Verdict;
 
@@ -8,7 +8,7 @@ use crate::top::Verdict;
 pub trait Witness: crate::forest::Witness {
     /// A link's sum changes. It `is_move` if another worker makes up for that.
     fn link(&mut self, a: Slot, b: Slot, delta: i64, is_move: bool);
-    fn verdict(&mut self, port: u32, old: Option<Verdict>);
+    fn verdict(&mut self, port: Port, old: Option<Verdict>);
     /// A giant has another ring, which `continues` the one of that name.
     fn giant(&mut self, alias: u32, old: Option<Ring>, continues: Option<u64>);
     /// This worker no longer holds any of a giant.
@@ -21,7 +21,7 @@ pub trait Witness: crate::forest::Witness {
 
 impl Witness for () {
     fn link(&mut self, _: Slot, _: Slot, _: i64, _: bool) {}
-    fn verdict(&mut self, _: u32, _: Option<Verdict>) {}
+    fn verdict(&mut self, _: Port, _: Option<Verdict>) {}
     fn giant(&mut self, _: u32, _: Option<Ring>, _: Option<u64>) {}
     fn forget(&mut self, _: u32, _: Ring) {}
     fn departure(&mut self, _: u64, _: Home) {}

@@ -1,4 +1,4 @@
-//! What the top hears and says. A label is `port * workers + worker`.
+//! What the top hears and says.
 
 use std::io;
 
@@ -6,14 +6,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::varint;
 
 use crate::forest::Totals;
+use crate::ids::Label;
 use crate::look_up::Ring;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToTop {
     /// These replace the label's last. With a giant's accounts it stays at the top, even with no edge.
-    Totals { label: u32, totals: Totals },
+    Totals { label: Label, totals: Totals },
     /// Two labels are in one ring while these add up to more than zero.
-    Edge { a: u32, b: u32, delta: i8 },
+    Edge { a: Label, b: Label, delta: i8 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -35,7 +36,7 @@ pub struct Giant {
 pub enum FromTop {
     /// It holds until the next for that label, and may be the same as the last.
     Verdict {
-        label: u32,
+        label: Label,
         verdict: Verdict,
     },
     Giant(Giant),
@@ -48,7 +49,7 @@ pub enum FromTop {
 impl FromTop {
     /// The label, if this is a verdict.
     #[inline]
-    pub fn label(&self) -> Option<u32> {
+    pub fn label(&self) -> Option<Label> {
         if let Self::Verdict { label, .. } = *self { Some(label) } else { None }
     }
 }

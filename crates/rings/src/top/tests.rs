@@ -11,17 +11,18 @@ use super::work::{SavedTop, Top};
 use crate::forest::audit::audit;
 use crate::forest::trial::{self, Links, any_budget, term, tiny_bounds, total};
 use crate::forest::{Bounds, Totals};
+use crate::ids::{Label, Port};
+use crate::limits::Limits;
 use crate::look_up::Ring;
 use crate::middles::Middles;
 
 /// What the shards have said and heard.
 #[derive(Clone, Default)]
 struct Model {
-    workers: u32,
-    labels: Vec<(u32, Totals)>,
+    labels: Vec<(Label, Totals)>,
     links: Links,
     digest: u64,
-    verdicts: BTreeMap<u32, Verdict>,
+    verdicts: BTreeMap<Label, Verdict>,
     giants: BTreeMap<(u16, u32), Giant>,
 }
 
@@ -55,7 +56,7 @@ impl Model {
     fn hear(&mut self, worker: u16, message: FromTop) {
         match message {
             FromTop::Verdict { label, verdict } => {
-                assert_eq!(label % self.workers, worker.into());
+                assert_eq!(label.worker(), worker);
                 self.verdicts.insert(label, verdict);
             }
             FromTop::Giant(it) => _ = self.giants.insert((worker, it.alias), it),
@@ -63,9 +64,11 @@ impl Model {
         }
     }
 
-    fn giant_of(&self, label: u32) -> Giant {
-        let Verdict::Giant(alias) = self.verdicts[&label] else { panic!("{label} is in no giant") };
-        self.giants[&((label % self.workers) as u16, alias)]
+    fn giant_of(&self, label: Label) -> Giant {
+        let Verdict::Giant(alias) = self.verdicts[&label] else {
+            panic!("{label:?} is in no giant")
+        };
+        self.giants[&(label.worker(), alias)]
     }
 
     fn check(&self, top: &Top, giant: u64) {
@@ -93,7 +96,7 @@ impl Model {
             for label in labels {
                 let it = self.giant_of(label);
                 assert_eq!((it.ring, it.continues), (ring, continues));
-                held.insert(((label % self.workers) as u16, it.alias), it);
+                held.insert((label.worker(), it.alias), it);
             }
         }
         assert_eq!([self.digest, top.whole_digest()], [digest; 2]);
@@ -108,11 +111,13 @@ fn verdicts_equal_a_union_find_with_any_budget() {
     (0..300).into_par_iter().for_each(|seed| {
         let random = &mut Rng::with_seed(seed);
         let (bounds, workers) = (tiny_bounds(random), random.u32(1..9));
-        let labels =
-            (0..4 << random.u8(..8)).map(|it| (workers + 7 * it + random.u32(..7), Totals::NONE));
-        let model = Model { workers, labels: labels.collect(), ..Model::default() };
+        let labels = (0..4 << random.u8(..8))
+            .map(|it| (numbered(workers + 7 * it + random.u32(..7), workers), Totals::NONE));
+        let model = Model { labels: labels.collect(), ..Model::default() };
+        let limits =
+            Limits { narrow_ports: [2, 20, u32::MAX][seed as usize % 3], ..Limits::default() };
         trial::run(seed, model, move |scope| {
-            let saved = SavedTop::new(scope, Middles::top(workers), bounds);
+            let saved = SavedTop::new(scope, Middles::top(workers, &limits), bounds);
             move |model: &mut Model, epoch, random: &mut Rng, breaks_off| {
                 model.begin();
                 saved.lock().open(random.usize(..3), epoch);
@@ -138,11 +143,12 @@ fn verdicts_equal_a_union_find_with_any_budget() {
 
 fn with_top(test: fn(&mut Top, &mut Model)) {
     let dataflow = move |scope: &Scope| {
-        let saved =
-            SavedTop::new(scope, Middles::top(4), Bounds { small: 32, full: 1 << 19, giant: 256 });
-        scope.epochs().inspect(move |_, ()| {
-            test(&mut saved.lock(), &mut Model { workers: 4, ..Model::default() })
-        });
+        let saved = SavedTop::new(
+            scope,
+            Middles::top(4, &Limits::default()),
+            Bounds { small: 32, full: 1 << 19, giant: 256 },
+        );
+        scope.epochs().inspect(move |_, ()| test(&mut saved.lock(), &mut Model::default()));
     };
     TestCluster::new(dataflow, 1, 1, 0).unwrap().finish_epoch();
 }
@@ -157,33 +163,41 @@ fn epoch(top: &mut Top, model: &mut Model, messages: impl IntoIterator<Item = To
     sent.len()
 }
 
-fn totals(label: u32, accounts: u32) -> ToTop {
+fn numbered(number: u32, workers: u32) -> Label {
+    Label::new(Port(number / workers), (number % workers) as u16)
+}
+
+fn label(number: u32) -> Label {
+    numbered(number, 4)
+}
+
+fn edge(a: u32, b: u32, delta: i8) -> ToTop {
+    ToTop::Edge { a: label(a), b: label(b), delta }
+}
+
+fn totals(number: u32, accounts: u32) -> ToTop {
     ToTop::Totals {
-        label,
-        totals: Totals { sum: 0, least: label.into(), accounts: accounts.into() },
+        label: label(number),
+        totals: Totals { sum: 0, least: number.into(), accounts: accounts.into() },
     }
 }
 
 #[test]
 fn a_giant_continues_in_its_larger_side_though_the_other_keeps_its_name() {
     with_top(|top, model| {
-        let edge = |delta| ToTop::Edge { a: 10, b: 11, delta };
+        let edge = |delta| edge(10, 11, delta);
         epoch(top, model, [totals(10, 300), totals(11, 900), edge(1)]);
         epoch(top, model, [edge(-1)]);
-        assert_eq!([10, 11].map(|it| model.giant_of(it).continues), [None, Some(10)]);
+        assert_eq!([10, 11].map(|it| model.giant_of(label(it)).continues), [None, Some(10)]);
         epoch(top, model, [edge(1)]);
-        assert_eq!([10, 11].map(|it| model.giant_of(it).continues), [Some(11); 2]);
+        assert_eq!([10, 11].map(|it| model.giant_of(label(it)).continues), [Some(11); 2]);
     });
 }
 
 #[test]
 fn a_giant_that_grows_costs_a_message_for_each_worker_and_an_empty_epoch_none() {
     with_top(|top, model| {
-        epoch(
-            top,
-            model,
-            (10..5000).flat_map(|b| [totals(b, 2), ToTop::Edge { a: 9, b, delta: 1 }]),
-        );
+        epoch(top, model, (10..5000).flat_map(|b| [totals(b, 2), edge(9, b, 1)]));
         assert_eq!(epoch(top, model, [totals(77, 3)]), 4);
         assert_eq!(epoch(top, model, []), 0);
     });
@@ -192,15 +206,15 @@ fn a_giant_that_grows_costs_a_message_for_each_worker_and_an_empty_epoch_none() 
 #[test]
 fn a_giant_whose_root_is_replaced_keeps_its_alias() {
     with_top(|top, model| {
-        let star = |a, delta| (10..5000).map(move |b| ToTop::Edge { a, b, delta });
-        let beside = [(6000, 10), (6001, 11)].map(|(a, b)| ToTop::Edge { a, b, delta: 1 });
-        let pairs = [(6000, 6002), (6001, 6003)].map(|(a, b)| ToTop::Edge { a, b, delta: 1 });
+        let star = |a, delta| (10..5000).map(move |b| edge(a, b, delta));
+        let beside = [(6000, 10), (6001, 11)].map(|(a, b)| edge(a, b, 1));
+        let pairs = [(6000, 6002), (6001, 6003)].map(|(a, b)| edge(a, b, 1));
         let labels = (10..5000).chain(6000..6004).map(|it| totals(it, 2));
         epoch(top, model, labels.chain(star(9, 1)).chain(pairs));
-        let alias = model.giant_of(10).alias;
+        let alias = model.giant_of(label(10)).alias;
         // Two small trees now touch it, and either could take in what it loses.
         let sent = epoch(top, model, star(9, -1).chain(star(8, 1)).chain(beside));
-        assert_eq!([10, 4999, 6003].map(|it| model.giant_of(it).alias), [alias; 3]);
+        assert_eq!([10, 4999, 6003].map(|it| model.giant_of(label(it)).alias), [alias; 3]);
         assert!(sent < 20, "{sent}");
     });
 }

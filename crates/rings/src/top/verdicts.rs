@@ -331,15 +331,15 @@ impl Verdicts {
         let slot = *members.get(at)?;
         let (list, tree) = (graph.list(slot), graph.at(slot).tree);
         list.iter().for_each(|&it| push_if(members, graph.at(it).parent == slot, it));
-        let (worker, ring) =
-            (labels.worker(slot), ring_of(forest, tree).expect("the label is in it"));
+        let (label, ring) =
+            (labels.label(slot), ring_of(forest, tree).expect("the label is in it"));
         let verdict = if ring.size >= self.giant {
-            self.aliases.hold(tree, worker, 1);
+            self.aliases.hold(tree, label.worker(), 1);
             Verdict::Giant(tree)
         } else {
             Verdict::Ring(ring)
         };
-        out(worker, FromTop::Verdict { label: labels.label(slot), verdict });
+        out(label.worker(), FromTop::Verdict { label, verdict });
         Some(1 + list.len())
     }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
-use tidewater_dataflow::{Cells, Column, Scope};
+use tidewater_dataflow::Scope;
 
 use super::batch::Batch;
 use super::inbox::Inbox;
@@ -11,7 +11,9 @@ use super::messages::{FromTop, ToTop};
 use super::slots::{Labels, Slots};
 use super::verdicts::Verdicts;
 use crate::forest::{Bounds, Forest, SavedForest, Tier};
+use crate::ids::Label;
 use crate::middles::Middles;
+use crate::numbering::{LabelColumn, SavedLabelColumn};
 
 /// Before the close, a repair waits until it has a message for so many of the vertices that the last one placed.
 const PLACED_A_MESSAGE: u64 = 2;
@@ -23,7 +25,7 @@ pub struct SavedTop {
     level: Middles,
     giant: u64,
     forest: SavedForest,
-    pages: Column<u32>,
+    pages: SavedLabelColumn,
     cache: Arc<Mutex<Cache>>,
 }
 
@@ -42,7 +44,7 @@ struct Cache {
 pub struct Top<'a> {
     saved: &'a SavedTop,
     forest: Forest<'a>,
-    pages: Cells<'a, u32>,
+    pages: LabelColumn<'a>,
     cache: MutexGuard<'a, Cache>,
 }
 
@@ -50,7 +52,7 @@ impl SavedTop {
     pub fn new(scope: &Scope, level: Middles, bounds: Bounds) -> Self {
         // No tree of its own is open.
         let forest = SavedForest::new(scope, "top", Bounds { giant: u64::MAX, ..bounds });
-        let pages = scope.column("top pages");
+        let pages = SavedLabelColumn::new(scope, "top pages", level.numbering());
         Self { level, giant: bounds.giant, forest, pages, cache: Arc::default() }
     }
 
@@ -59,8 +61,8 @@ impl SavedTop {
         let generation = Some(forest.generation() + pages.generation());
         if cache.generation != generation {
             let labels = Labels::new(&pages, self.level);
-            let verdicts = Verdicts::of(&forest, labels, self.giant);
             let slots = Slots::of(labels);
+            let verdicts = Verdicts::of(&forest, labels, self.giant);
             *cache = Cache { generation, slots, verdicts, ..Cache::default() };
         }
         Top { saved: self, forest, pages, cache }
@@ -161,7 +163,7 @@ impl<'a> Top<'a> {
     }
 
     /// Calls `each` with every label of the ring that has this one. The epoch's verdicts must have been sent.
-    pub fn labels_with(&self, label: u32, each: impl FnMut(u32)) {
+    pub fn labels_with(&self, label: Label, each: impl FnMut(Label)) {
         let tree = self.cache.slots.get(label).map_or(0, |it| self.forest.graph().at(it).tree);
         let (labels, mut slots) = (Labels::new(&self.pages, self.saved.level), vec![]);
         if tree != 0 {

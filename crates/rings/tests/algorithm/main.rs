@@ -6,6 +6,7 @@ mod census;
 mod every_shape;
 mod hops;
 mod increments;
+mod labels;
 mod parts;
 mod racing;
 mod released;

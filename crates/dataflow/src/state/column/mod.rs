@@ -108,6 +108,12 @@ impl<T: Pod> Cells<'_, T> {
         first
     }
 
+    /// Appends such elements until there are at least `len`.
+    #[inline]
+    pub fn grow_to(&mut self, len: u32) {
+        self.0.array.grow_to(len as usize);
+    }
+
     /// Starts to fetch all of an element, which need not exist.
     #[inline(always)]
     pub fn prefetch_to_write(&self, index: u32) {
