@@ -6,7 +6,7 @@
 //!
 //! The invariant: **a piece reads as it was written,** wherever it is.
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::io;
 use std::marker::PhantomData;
 use std::sync::{Arc, OnceLock, Weak};
@@ -23,14 +23,22 @@ const PIECE_BYTES: usize = 128;
 thread_local! {
     /// Where the values go that this thread is restoring. Decoding can be given no argument.
     static ADOPTER: RefCell<Option<ColdStorage>> = const { RefCell::new(None) };
-    /// Whether this thread is encoding only to find a [`resident_length`].
-    static IS_WEIGHING: Cell<bool> = const { Cell::new(false) };
+    /// While this thread encodes only to [weigh] a value: the pieces that it has left out, since they have left memory.
+    static LEFT_OUT: RefCell<Option<Vec<Arc<Piece>>>> = const { RefCell::new(None) };
+    /// The pieces that have been asked for ahead of what this thread is encoding.
+    static AHEAD: RefCell<Vec<Arc<Reading>>> = const { RefCell::new(Vec::new()) };
 }
 
 /// A node's way to get pieces out of memory.
 pub trait ColdStore: Send + Sync {
     /// Hears of a new piece, to [move](Piece::move_out) when it likes, or never. It must not block.
     fn offer(&self, piece: Weak<Piece>, length: usize);
+
+    /// Has a `read` of a piece run on one of several threads that may wait for the disk. A store that never waits may
+    /// run it at once.
+    fn read_ahead(&self, read: Box<dyn FnOnce() + Send>) {
+        read();
+    }
 }
 
 /// A store's copy of a piece. Dropping it frees its room.
@@ -59,6 +67,35 @@ pub struct ColdStorage(Arc<OnceLock<Arc<dyn ColdStore>>>);
 pub struct Cold<T> {
     piece: Arc<Piece>,
     value: PhantomData<fn() -> T>,
+}
+
+/// A [`Cold`] value that is on its way from the disk; see [`ColdStorage::fetch`].
+pub struct Fetch<T> {
+    reading: Arc<Reading>,
+    value: PhantomData<fn() -> T>,
+}
+
+struct Reading {
+    piece: Arc<Piece>,
+    bytes: OnceLock<Bytes>,
+}
+
+impl Reading {
+    fn wait(&self) -> &Bytes {
+        self.bytes.get_or_init(|| self.piece.read())
+    }
+}
+
+impl<T: Record> Fetch<T> {
+    /// The value, if it has come. No output may depend on when it does.
+    pub fn get_if_ready(&self) -> Option<T> {
+        self.reading.bytes.get().map(|it| decode(it))
+    }
+
+    /// Whether it is of that value, or of a clone.
+    pub fn is_of(&self, cold: &Cold<T>) -> bool {
+        Arc::ptr_eq(&self.reading.piece, &cold.piece)
+    }
 }
 
 impl Piece {
@@ -100,6 +137,31 @@ impl ColdStorage {
         let piece = Arc::new(Piece { length, place: Mutex::new(place) });
         self.0.get().inspect(|store| store.offer(Arc::downgrade(&piece), length));
         Cold { piece, value: PhantomData }
+    }
+
+    /// Starts to read a value, and does not wait for the disk.
+    pub fn fetch<T>(&self, cold: &Cold<T>) -> Fetch<T> {
+        Fetch { reading: self.start_reading(cold.piece.clone()), value: PhantomData }
+    }
+
+    fn start_reading(&self, piece: Arc<Piece>) -> Arc<Reading> {
+        let reading = Arc::new(Reading { piece, bytes: OnceLock::new() });
+        match (self.0.get(), reading.piece.place()) {
+            (Some(store), Place::Store(_)) => {
+                let wanted = Arc::downgrade(&reading);
+                store
+                    .read_ahead(Box::new(move || _ = wanted.upgrade().inspect(|it| _ = it.wait())));
+            }
+            _ => _ = reading.wait(),
+        }
+        reading
+    }
+
+    /// Has all pieces of `value` read side by side, while `write` encodes it.
+    pub(crate) fn reading_ahead(&self, value: &impl BorshSerialize, write: impl FnOnce()) {
+        AHEAD.set(weigh(value).1.into_iter().map(|it| self.start_reading(it)).collect());
+        write();
+        AHEAD.take();
     }
 
     pub(crate) fn set_store(&self, store: Arc<dyn ColdStore>) {
@@ -161,12 +223,22 @@ fn decode<T: Record>(bytes: &[u8]) -> T {
     borsh::from_slice(bytes).expect("a piece is read as it was written")
 }
 
-/// The length of a value's encoding, less any pieces that have left memory. It never waits for the disk.
-pub(crate) fn resident_length(value: &impl BorshSerialize) -> usize {
-    IS_WEIGHING.set(true);
+/// The length of a value's encoding without the pieces that have left memory, and those. It never waits for the disk.
+fn weigh(value: &impl BorshSerialize) -> (usize, Vec<Arc<Piece>>) {
+    LEFT_OUT.set(Some(Vec::new()));
     let length = borsh::object_length(value);
-    IS_WEIGHING.set(false);
-    length.unwrap_or(0)
+    (length.unwrap_or(0), LEFT_OUT.take().unwrap_or_default())
+}
+
+/// The length of a value's encoding, less any pieces that have left memory.
+pub(crate) fn resident_length(value: &impl BorshSerialize) -> usize {
+    weigh(value).0
+}
+
+/// The whole length, which takes no read either.
+pub(crate) fn saved_length(value: &impl BorshSerialize) -> usize {
+    let (resident, others) = weigh(value);
+    resident + others.iter().map(|it| it.length).sum::<usize>()
 }
 
 impl<T> Clone for Cold<T> {
@@ -177,10 +249,18 @@ impl<T> Clone for Cold<T> {
 
 impl<T> BorshSerialize for Cold<T> {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        match self.piece.place() {
-            Place::Store(_) if IS_WEIGHING.get() => Ok(()),
-            _ => writer.write_all(&self.piece.read()),
+        if let Place::Memory(bytes) = self.piece.place() {
+            return writer.write_all(&bytes);
         }
+        if LEFT_OUT
+            .with_borrow_mut(|it| it.as_mut().map(|it| it.push(self.piece.clone())))
+            .is_some()
+        {
+            return Ok(());
+        }
+        let is_its_own = |it: &&Arc<Reading>| Arc::ptr_eq(&it.piece, &self.piece);
+        let ahead = AHEAD.with_borrow(|it| it.iter().find(is_its_own).cloned());
+        writer.write_all(&ahead.map_or_else(|| self.piece.read(), |it| it.wait().clone()))
     }
 }
 

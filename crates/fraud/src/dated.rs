@@ -44,7 +44,7 @@ enum Writes<T> {
 }
 
 /// The rows of some parts, and the next part if there is one.
-type Scanned<K, V> = (Vec<(K, V)>, Option<u32>);
+pub type Scanned<K, V> = (Vec<(K, V)>, Option<u32>);
 
 /// One worker's part of a table.
 #[derive(Clone)]
@@ -88,7 +88,7 @@ impl<K: Key, V: Record + PartialEq> Table<K, V> {
         let name = self.name;
         let table = Dated {
             present: scope.keyed_with(name, tidewater::Placement::Local, packing),
-            log: scope.local(&format!("log of {name}")),
+            log: scope.local(&format!("log of {name}")).with_cold_values(scope.cold_storage()),
             first_page: scope.local(&format!("first page of {name}")),
             storage: scope.cold_storage(),
             retention: retention.clone(),
@@ -163,31 +163,31 @@ impl<K: Key, V: Record + PartialEq> Dated<K, V> {
         }
     }
 
-    /// The rows of one of the table's [`SegmentSet::COUNT`] parts, unless the epoch is forgotten.
-    pub fn part(&self, epoch: Epoch, number: usize) -> Option<Vec<(K, V)>> {
-        let present = self.present.lock();
-        let rows = present.part(number).map(|(key, value)| (key.clone(), value.clone()));
-        let (mut rows, part_of) = (Vec::from_iter(rows), present.parts());
-        let mut then = foldhash::HashMap::default();
+    /// The rows of some of the table's [`SegmentSet::COUNT`] parts from the `first` on, unless the epoch is forgotten.
+    /// It reads the log once.
+    pub fn rows_from(&self, epoch: Epoch, first: u32) -> Option<Scanned<K, V>> {
+        let (mut rows, mut parts) = (foldhash::HashMap::default(), first as usize..first as usize);
+        let mut present = self.present.lock();
+        while parts.end < SegmentSet::COUNT && rows.len() < ROWS_AT_A_TIME {
+            Locked::bump(&mut present);
+            rows.extend(present.part(parts.end).map(|(key, value)| (key.clone(), value.clone())));
+            parts.end += 1;
+        }
+        let (part_of, most) = (present.parts(), 2 * rows.len().max(ROWS_AT_A_TIME));
         self.undo(present, epoch, |key, old| {
-            if part_of(key) == number {
-                then.insert(key.clone(), old.clone());
+            match old {
+                _ if !parts.contains(&part_of(key)) => {}
+                Some(old) => _ = rows.insert(key.clone(), old.clone()),
+                None => _ = rows.remove(key),
+            }
+            // The table may have been far larger then.
+            if rows.len() > most && parts.len() > 1 {
+                parts.end = parts.start.midpoint(parts.end);
+                rows.retain(|key, _| parts.contains(&part_of(key)));
             }
         })?;
-        rows.retain(|row| !then.contains_key(&row.0));
-        rows.extend(then.into_iter().filter_map(|(key, old)| Some((key, old?))));
-        Some(rows)
-    }
-
-    fn rows_from(&self, epoch: Epoch, first: u32) -> Option<Scanned<K, V>> {
-        let mut rows = Vec::new();
-        for number in first..SegmentSet::COUNT as u32 {
-            if rows.len() >= ROWS_AT_A_TIME {
-                return Some((rows, Some(number)));
-            }
-            rows.extend(self.part(epoch, number as usize)?);
-        }
-        Some((rows, None))
+        let next = (parts.end < SegmentSet::COUNT).then_some(parts.end as u32);
+        Some((rows.into_iter().collect(), next))
     }
 
     /// The value of each key, unless the epoch is forgotten.

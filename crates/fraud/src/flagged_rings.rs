@@ -2,7 +2,7 @@
 
 use std::ops::RangeInclusive;
 
-use tidewater::{AsOf, Scope, SegmentSet};
+use tidewater::{AsOf, Scope};
 use tidewater_rings::{Ring, keep_smallest, smallest};
 
 use crate::dated::Dated;
@@ -16,9 +16,11 @@ type Wanted = ((u64, u64), u32, Option<Rank>);
 
 pub fn register(scope: &Scope, table: Dated<u64, (u64, u64)>) {
     scope.answer(LARGEST, move |epoch, ((least, most), count, after): Wanted| {
-        let mut found = Vec::<Rank>::new();
-        for part in 0..SegmentSet::COUNT {
-            let ranks = table.part(epoch, part)?.into_iter().map(|(id, (size, _))| (!size, id));
+        let (mut found, mut next) = (Vec::<Rank>::new(), Some(0));
+        while let Some(first) = next {
+            let rows;
+            (rows, next) = table.rows_from(epoch, first)?;
+            let ranks = rows.into_iter().map(|(id, (size, _))| (!size, id));
             found.extend(ranks.filter(|&it| (least..=most).contains(&!it.0) && Some(it) > after));
             if found.len() > 2 * count as usize {
                 keep_smallest(&mut found, count as usize);

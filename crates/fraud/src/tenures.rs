@@ -14,7 +14,8 @@ pub const FOR_NOW: Epoch = Epoch(u64::MAX);
 /// Beside a page's number, the values from this one up stand for that, and each says a [`Start`]. At 100 epochs a
 /// second, it would be reached in 21 years.
 const PACKED_FOR_NOW: u64 = (1 << (64 - PAGE_BITS)) - 2 * STARTS_TOLD_APART;
-const STARTS_TOLD_APART: u64 = if cfg!(debug_assertions) { 8 } else { 1 << 16 };
+/// It is part of what is stored.
+const STARTS_TOLD_APART: u64 = 1 << 16;
 /// What an id takes in the table, with its part of the index.
 const RESIDENT_BYTES: usize = 32;
 

@@ -3,10 +3,11 @@
 //! A page is a list of codes, each with its text. It goes once none of those is wanted. If few are, they are
 //! copied to the open page. So the invariant is that **a page is kept while anything refers to it.**
 
+use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Cold, ColdStorage, Locked, Scope, SecretHasher, State};
+use tidewater::{Cold, ColdStorage, Fetch, Locked, Scope, SecretHasher, State};
 
 /// With its length, a page fills one block of the disk. Tests take less, so that they have many pages.
 const PAGE_BYTES: usize = if cfg!(debug_assertions) { 64 } else { 4092 };
@@ -16,6 +17,9 @@ const ENTRY_BYTES: usize = 9;
 pub const PAGE_BITS: u32 = 28;
 /// Alerts name the same ids in every epoch, so this many of those that were read last are cached.
 const MOST_CACHED: usize = 4096;
+
+/// At most so many sparse pages are on their way from the disk.
+const MOST_FETCHED: usize = 1024;
 
 /// A text's code, and its check.
 type Key = (u64, u64);
@@ -30,6 +34,8 @@ pub struct SavedTexts {
     storage: ColdStorage,
     checker: SecretHasher,
     cache: Cache,
+    /// The sparse pages that have been asked for, by number. It is not saved.
+    fetched: Arc<Mutex<BTreeMap<u32, Fetch<Vec<u8>>>>>,
 }
 
 pub struct Texts<'a> {
@@ -65,11 +71,12 @@ impl SavedTexts {
     pub fn new(scope: &Scope) -> Self {
         Self {
             open: scope.local("open page of texts"),
-            pages: scope.local("pages of texts"),
+            pages: scope.local("pages of texts").with_cold_values(scope.cold_storage()),
             uses: scope.local("uses of pages of texts"),
             storage: scope.cold_storage(),
             checker: scope.hasher(),
             cache: Cache::default(),
+            fetched: Arc::default(),
         }
     }
 
@@ -137,25 +144,37 @@ impl Texts<'_> {
 
     /// Takes out the pages of one part that have long been under half full. Shows `each` every text of those, with
     /// its page and its code. It must add again the ones that are wanted.
+    ///
+    /// It never waits for the disk. A page that is there is left to the first call after it has been read.
     pub fn empty_the_sparse(
         &mut self,
         part: usize,
         mut each: impl FnMut(&mut Self, u32, u64, &str),
     ) {
         let is_sparse = |it: &(&u32, &Use)| 2 * it.1.wanted < it.1.all;
-        let uses = &self.saved.uses;
+        let SavedTexts { uses, pages, storage, fetched, .. } = self.saved;
+        let mut fetched = fetched.lock().expect("nothing panics there");
         let sparse =
             Vec::from_iter(uses.lock().part(part).filter(is_sparse).map(|it| (*it.0, *it.1)));
         for (number, used) in sparse {
             if !used.was_sparse {
                 uses.lock().insert(number, Use { was_sparse: true, ..used });
-                continue;
+            } else if fetched.len() < MOST_FETCHED {
+                let page = pages.lock().get(&number).expect("it has a use").clone();
+                fetched.entry(number).or_insert_with(|| storage.fetch(&page));
             }
-            let page = self.saved.pages.lock().remove(&number).expect("it has a use");
-            entries(&page.get()).for_each(|(code, text)| each(self, number, code, as_text(text)));
-            // Until now, that kept its number from being given out.
-            uses.lock().remove(&number);
         }
+        fetched.retain(|&number, fetch| {
+            let Some(page) = fetch.get_if_ready() else { return true };
+            // The page may have gone meanwhile, and another may have its number.
+            if pages.lock().get(&number).is_some_and(|it| fetch.is_of(it)) {
+                pages.lock().remove(&number);
+                entries(&page).for_each(|(code, text)| each(self, number, code, as_text(text)));
+                // Until now, that kept its number from being given out.
+                uses.lock().remove(&number);
+            }
+            false
+        });
     }
 
     fn open_if(&self, page: u32) -> Option<&OpenPage> {

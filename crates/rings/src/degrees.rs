@@ -67,7 +67,7 @@ fn degree_of(slot: Slot, shard: &Shard, shards: u32) -> Degree {
     let is_home = vertex.home().is_none();
     let is_hub = !is_home || vertex.is(Vertex::HUB);
     let live = u64::from(vertex.degree());
-    let here = live + graph.debts(slot).count() as u64;
+    let here = live + graph.debts(slot, 0).count() as u64;
     let ghosts = if vertex.is(Vertex::SPARE) {
         shard.ghosts(slot).count() as u64
     } else {
@@ -77,7 +77,7 @@ fn degree_of(slot: Slot, shard: &Shard, shards: u32) -> Degree {
         _ if is_hub => 0,
         ghosts if ghosts == 0 || here + ghosts < READ_FROM => ghosts,
         ghosts => {
-            let far = graph.neighbours(slot).chain(graph.debts(slot)).map(|it| graph.at(it));
+            let far = graph.neighbours(slot).chain(graph.debts(slot, 0)).map(|it| graph.at(it));
             let away = far.filter(|it| it.home().is_some() && shard.hubs.home(it.id).is_none());
             ghosts.max(away.count() as u64)
         }

@@ -49,6 +49,8 @@ pub struct Limits {
     pub listed_one_in: u64,
     /// How many slots a read of them all takes at a time.
     pub page: u32,
+    /// About how many link ends a read takes at a time.
+    pub ends: usize,
     /// Roughly how many messages a worker handles before it gives its thread back.
     pub step: usize,
 }
@@ -77,6 +79,7 @@ impl Default for Limits {
             in_flight: 1 << 18,
             listed_one_in: 64,
             page: 1 << 16,
+            ends: 1 << 17,
             step: 1 << 13,
         }
     }
@@ -109,6 +112,7 @@ impl Limits {
             second_middles: [0, 2, 2, 3][mix(random.get_seed()) as usize % 4],
             workers_a_second_middle: 1,
             sparse_ports: [0, 8, 1 << 21][(mix(random.get_seed()) >> 8) as usize % 3],
+            ends: [3, 40, 1 << 17][(mix(random.get_seed()) >> 24) as usize % 3],
             narrow_ports: [2, 5, 50, u32::MAX][(mix(random.get_seed()) >> 16) as usize % 4],
         }
     }

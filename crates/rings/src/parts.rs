@@ -2,6 +2,8 @@
 //!
 //! All that have stayed in one giant are one part, so the cost follows the epoch's changes and not the giant's size.
 
+use std::cell::OnceCell;
+
 use fixedbitset::FixedBitSet;
 use tidewater_dataflow::Epoch;
 
@@ -44,6 +46,22 @@ pub struct Parts {
     by_slot: Map<u32, u32>,
     by_tree: Map<u32, u32>,
     by_alias: Map<u32, u32>,
+    /// The open trees of those aliases, each after its part. It takes a pass over all open trees, so it is made once.
+    open_trees: OnceCell<Vec<(u32, (Tier, u32))>>,
+    /// Each part, after its ring's name.
+    by_ring: OnceCell<Vec<(u64, u32)>>,
+}
+
+/// Those of some entries in ascending order that have this key.
+fn with_key<K: Copy + Ord, V: Copy>(entries: &[(K, V)], key: K) -> impl Iterator<Item = V> {
+    let rest = &entries[entries.partition_point(|it| it.0 < key)..];
+    rest.iter().take_while(move |it| it.0 == key).map(|it| it.1)
+}
+
+fn sorted<T: Ord>(entries: impl Iterator<Item = T>) -> Vec<T> {
+    let mut entries = Vec::from_iter(entries);
+    entries.sort_unstable();
+    entries
 }
 
 enum Contents {
@@ -170,6 +188,12 @@ impl Parts {
         &self.settled
     }
 
+    /// The parts that are in the ring of this name.
+    pub fn of_ring(&self, name: u64) -> impl Iterator<Item = PartId> {
+        let by_ring = || sorted(self.settled.iter().map(|it| (it.ring.id, it.id.0)));
+        with_key(self.by_ring.get_or_init(by_ring), name).map(PartId)
+    }
+
     /// Whether a part is all that have stayed in a giant, and so has no exact `least`.
     pub fn is_rest_of_giant(&self, id: PartId) -> bool {
         matches!(self.contents[id.0 as usize], Contents::Giant(_))
@@ -192,14 +216,14 @@ impl Parts {
             Contents::Giant(others) => {
                 let mut trees = others.clone();
                 let mut add = |it| trees.extend((!self.by_tree.contains_key(&it)).then_some(it));
-                let open = trees_in_giants(shard, |it| self.by_alias.get(&it) == Some(&place));
-                open.for_each(|it| lower_trees(shard, it.1, &mut add));
+                let open = self.open_trees.get_or_init(|| {
+                    let open = trees_in_giants(shard, |it| self.by_alias.contains_key(&it));
+                    sorted(open.map(|(alias, tree)| (self.by_alias[&alias], tree)))
+                });
+                with_key(open, place).for_each(|it| lower_trees(shard, it, &mut add));
                 trees
             }
-            Contents::Newcomers => {
-                let rest = &self.listed[self.listed.partition_point(|it| it.0 < place)..];
-                return slots.extend(rest.iter().take_while(|it| it.0 == place).map(|it| it.1));
-            }
+            Contents::Newcomers => return slots.extend(with_key(&self.listed, place)),
         };
         each_stayer(shard, &trees, &self.newcomers, |_, slot, _| slots.push(slot));
     }

@@ -13,6 +13,7 @@ use crate::ids::{PartId, Slot};
 use crate::look_up::Ring;
 use crate::parts::{GiantSizes, Parts, Settled};
 use crate::shard::Shard;
+use crate::smallest::keep_smallest;
 use crate::trail::ring_at_home;
 
 /// Fewer accounts are read whole each time. In tests nearly all get a list.
@@ -47,14 +48,6 @@ type Wanted = (usize, u64);
 
 fn with_id(slot: Slot, shard: &Shard) -> (u64, Slot) {
     (shard.forest.graph().at(slot).id, slot)
-}
-
-fn keep_smallest(ids: &mut Vec<u64>, count: usize) {
-    if ids.len() > count {
-        ids.select_nth_unstable(count);
-        ids.truncate(count);
-    }
-    ids.sort_unstable();
 }
 
 impl List {
@@ -196,7 +189,7 @@ impl Solved {
     /// They are in no order, and may be more than are wanted.
     fn smallest_of(&mut self, part: &Settled, wanted: Wanted, shard: &Shard) -> Vec<u64> {
         let Settled { id, old, ring, accounts, .. } = *part;
-        // To find even a few stayers of a giant takes a pass over all open trees.
+        // To find even a few stayers of a giant may take a pass over all open trees.
         let is_large = accounts >= LISTED_FROM as u64 || self.parts().is_rest_of_giant(id);
         if is_large && let Some(found) = self.read(ring, Some(id), wanted, shard) {
             return found;
@@ -207,8 +200,8 @@ impl Solved {
             Some(list)
         } else if is_large && old.is_some_and(|old| old.id == ring.id && old != ring) {
             // A ring that has kept its name and changed its size has no rest, so its parts are all of it.
-            let parts = self.parts().settled().iter().filter(|it| it.ring == ring);
-            let slots = Vec::from_iter(parts.flat_map(|it| self.slots(it.id, shard)));
+            let slots =
+                Vec::from_iter(self.parts().of_ring(ring.id).flat_map(|it| self.slots(it, shard)));
             Some(List::of(&slots, wanted.0, self.epoch, shard))
         } else {
             None

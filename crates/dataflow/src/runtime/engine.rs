@@ -36,6 +36,7 @@ pub struct Engine {
     flusher: Mutex<Flusher>,
     batches_fed: AtomicUsize,
     has_been_ready: AtomicBool,
+    has_forecast_failed: AtomicBool,
     failure: Mutex<Option<Failure>>,
     catches_panics: bool,
 }
@@ -81,6 +82,7 @@ impl Engine {
             flusher: Mutex::new(Flusher::new(&setup, pacing)),
             batches_fed: AtomicUsize::new(0),
             has_been_ready: AtomicBool::new(false),
+            has_forecast_failed: AtomicBool::new(false),
             failure: Mutex::new(None),
             catches_panics: false,
             setup,
@@ -239,11 +241,7 @@ impl Engine {
         let mut mail = exchange.begin_step(index, scratch);
         let (bundles, mut worker) = (std::mem::take(&mut mail.bundles), slot.worker.lock());
         let step = || worker.step(bundles, &view, exchange.has_room(), scratch);
-        let stepped = match self.catches_panics {
-            true => catch_generation_panic(self.setup.generation, step),
-            false => Ok(step()),
-        };
-        let mut outcome = match stepped {
+        let mut outcome = match self.run_job_code(step) {
             Ok(outcome) => outcome,
             Err(message) => {
                 // The step never ends, so the worker never runs again and nothing that it had is
@@ -459,16 +457,36 @@ impl Engine {
         self.environment.is_short_of_memory.store(is_short, Ordering::Relaxed);
     }
 
-    /// What the job [reserves](crate::Scope::reserve_memory), for the average of this rank's workers.
+    /// What the job [reserves](crate::Scope::reserve_memory), for the average of this rank's workers. If the job
+    /// panics, that is this engine's [failure](Engine::failure), and what it needs is unknown.
     pub fn reserve(&self, awaited: &Awaited) -> Reserve {
+        let unknown = Reserve { is_unknown: true, ..Reserve::default() };
+        if self.has_forecast_failed.load(Ordering::Relaxed) {
+            return unknown;
+        }
+        self.run_job_code(|| self.add_up_reserves(awaited)).unwrap_or_else(|message| {
+            self.has_forecast_failed.store(true, Ordering::Relaxed);
+            self.fail(format!("{message} (in the forecast of memory)"));
+            unknown
+        })
+    }
+
+    fn run_job_code<T>(&self, code: impl FnOnce() -> T) -> Result<T, String> {
+        match self.catches_panics {
+            true => catch_generation_panic(self.setup.generation, code),
+            false => Ok(code()),
+        }
+    }
+
+    fn add_up_reserves(&self, awaited: &Awaited) -> Reserve {
         let mut all = Reserve::default();
         for reserver in self.slots.iter().flat_map(|slot| &slot.exports.reservers) {
             let Reserve { own, on_one_worker, standing, is_unknown, time_limit } =
                 reserver(awaited);
             all.time_limit = all.time_limit.into_iter().chain(time_limit).min();
             all.is_unknown |= is_unknown;
-            all.own += own / self.slots.len() as u64;
-            all.standing += standing / self.slots.len() as u64;
+            all.own = all.own.saturating_add(own / self.slots.len() as u64);
+            all.standing = all.standing.saturating_add(standing / self.slots.len() as u64);
             all.on_one_worker = all.on_one_worker.max(on_one_worker);
         }
         all

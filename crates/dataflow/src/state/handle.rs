@@ -10,7 +10,7 @@ use tidewater_progress::{Epoch, SegmentSet};
 
 use super::chunk::{ChunkWriter, Edit, Section};
 use super::{Cuts, Keyed, Operations, Ownership, Packing, RestoreError, RollbackError};
-use crate::{Record, SecretHasher, encode};
+use crate::{ColdStorage, Record, SecretHasher, encode};
 
 /// A large segment's worth of entries, and few enough to stay in the cache.
 const RESTORED_AT_ONCE: usize = 1 << 14;
@@ -21,6 +21,7 @@ const RESTORED_AT_ONCE: usize = 1 << 14;
 pub struct State<K, V> {
     map: Arc<Mutex<Keyed<K, V>>>,
     cuts: Arc<Cuts>,
+    storage: ColdStorage,
     packing: Packing<K, V>,
     ownership: Arc<Ownership<K>>,
 }
@@ -63,7 +64,7 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
     ) -> Self {
         let ownership = Arc::new(ownership);
         let map = Arc::new(Mutex::new(Keyed::new(hasher, ownership.clone(), packing)));
-        Self { map, cuts, packing, ownership }
+        Self { map, cuts, storage: ColdStorage::default(), packing, ownership }
     }
 
     /// Makes checkpoints hold the operations of each value that has changed, and not the whole value.
@@ -92,6 +93,15 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
     pub fn with_lasting_undo(self, undoing: Operations<V>) -> Self {
         self.map.lock().set_undoing(undoing, true);
         self
+    }
+
+    /// Says that its values are [cold](crate::Cold) ones of that `storage`, and so cheap to clone and slow to encode. A
+    /// save then reads many at once, and nobody waits for the disk while the map is locked. Call it where the state is
+    /// made. It does nothing for values that have [`Operations`].
+    #[must_use]
+    pub fn with_cold_values(self, storage: ColdStorage) -> Self {
+        self.map.lock().has_cold_values = true;
+        Self { storage, ..self }
     }
 
     /// The map. Lock it once for a batch, and do not keep it locked from one run to the next.
@@ -124,7 +134,8 @@ impl<K: Record + Hash + Eq, V: Record> Saveable for State<K, V> {
         let mut map = self.lock();
         let (next, deferred) = map.save_some(epoch, turn, chunk)?;
         MutexGuard::unlock_fair(map);
-        deferred.into_iter().for_each(|it| it.write(&self.ownership.name, self.packing, chunk));
+        let encoding = (self.packing, &self.storage);
+        deferred.into_iter().for_each(|it| it.write(&self.ownership.name, encoding, chunk));
         Some(next)
     }
 
@@ -189,10 +200,11 @@ impl<K: Record + Hash + Eq, V: Record> Saveable for State<K, V> {
 
 impl<K, V> Clone for State<K, V> {
     fn clone(&self) -> Self {
-        let Self { map, cuts, packing, ownership } = self;
+        let Self { map, cuts, storage, packing, ownership } = self;
         Self {
             map: map.clone(),
             cuts: cuts.clone(),
+            storage: storage.clone(),
             packing: *packing,
             ownership: ownership.clone(),
         }

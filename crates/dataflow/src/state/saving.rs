@@ -6,6 +6,8 @@
 //! In a save with many images, pre-images can come to a copy of the whole map. So a value whose undo log leads
 //! back to the cut is *deferred* instead: it changes freely, and at its turn a copy of it is undone and written.
 //!
+//! To encode a [cold](crate::Cold) value may wait for the disk. So such values are only cloned while the map is locked.
+//!
 //! Segments take *turns*, in the order in which they will next get images. So the first chunks of a save
 //! are the first that later images make needless.
 
@@ -16,10 +18,14 @@ use super::cuts::Cut;
 use super::operations::{Log, Logging};
 use super::positions::Positions;
 use super::segment::Segment;
-use crate::{Packing, Record};
+use crate::cold::saved_length;
+use crate::{ColdStorage, Packing, Record};
 
 /// About how much is written before the map's lock is let go.
 const SAVE_BYTES: usize = 64 << 10;
+
+/// About how many bytes of cold values are read side by side.
+const COLD_BYTES: usize = 256 << 10;
 
 /// With fewer images than this, pre-images take little memory, and less CPU than deferring does.
 const FEWEST_IMAGES_TO_DEFER: usize = SegmentSet::COUNT / 8;
@@ -28,7 +34,7 @@ pub(super) struct Saving<K, V> {
     cut: Cut,
     encoder: Encoder<K, V>,
     /// By segment.
-    unsaved: Vec<Unsaved<K>>,
+    unsaved: Vec<Unsaved<K, V>>,
     /// The segment that has the first turn.
     first: usize,
     /// Every segment whose turn is before this one has been written.
@@ -37,17 +43,32 @@ pub(super) struct Saving<K, V> {
     undoing: Option<Logging<V>>,
 }
 
-/// A copy of a deferred entry, which is written once the map is no longer locked.
+/// Copies of some entries, which are written once the map is no longer locked.
 pub(super) struct Deferred<K, V> {
-    entry: (K, V),
+    entries: Vec<(K, V)>,
     segment: usize,
-    undoing: Logging<V>,
+    is_image: bool,
+    /// What takes them back to the cut, unless they are as they were then.
+    undoing: Option<Logging<V>>,
 }
 
-impl<K: Record, V> Deferred<K, V> {
-    pub fn write(self, name: &str, packing: Packing<K, V>, chunk: &mut ChunkWriter) {
-        let entry = self.undoing.undo(self.entry);
-        chunk.add(name, self.segment, true, |bytes| packing.write_run(&[&entry], bytes));
+impl<K: Record, V: Record> Deferred<K, V> {
+    pub fn write(
+        self,
+        name: &str,
+        (packing, storage): (Packing<K, V>, &ColdStorage),
+        chunk: &mut ChunkWriter,
+    ) {
+        let Self { mut entries, segment, is_image, undoing } = self;
+        let mut write = |entries: &[(K, V)]| {
+            chunk.add(name, segment, is_image, |bytes| {
+                entries.iter().for_each(|entry| packing.write_run(&[entry], bytes));
+            });
+        };
+        match undoing {
+            Some(undoing) => entries.drain(..).for_each(|it| write(&[undoing.undo(it)])),
+            None => storage.reading_ahead(&entries, || write(&entries)),
+        }
     }
 }
 
@@ -55,17 +76,21 @@ pub(super) struct Encoder<K, V> {
     pub packing: Packing<K, V>,
     /// As it was before the cut.
     pub logging: Option<Logging<V>>,
+    /// See [`State::with_cold_values`](crate::State::with_cold_values).
+    pub is_cold: bool,
 }
 
-struct Unsaved<K> {
+struct Unsaved<K, V> {
     positions: Positions,
     removed: Vec<K>,
     deferred: Positions,
     /// In blocks, so that no change ever has to copy them all.
     pre_images: Vec<Vec<u8>>,
+    /// The pre-images of cold values.
+    clones: Vec<(K, V)>,
 }
 
-impl<K: Record + Eq, V: Clone> Saving<K, V> {
+impl<K: Record + Eq, V: Record> Saving<K, V> {
     /// `needs` gives each segment's entries to write, and its keys to write as removed.
     pub fn new(
         cut: Cut,
@@ -77,6 +102,7 @@ impl<K: Record + Eq, V: Clone> Saving<K, V> {
             removed,
             deferred: Positions::default(),
             pre_images: Vec::new(),
+            clones: Vec::new(),
         };
         Self {
             cut,
@@ -141,6 +167,9 @@ impl<K: Record + Eq, V: Clone> Saving<K, V> {
 
     #[cold]
     fn keep_pre_image(&mut self, segment: usize, entry: &mut (K, V)) {
+        if self.encoder.is_cold {
+            return self.unsaved[segment].clones.push(entry.clone());
+        }
         let is_image = self.cut.images().contains(segment);
         let blocks = &mut self.unsaved[segment].pre_images;
         match blocks.last_mut().filter(|block| block.len() < SAVE_BYTES) {
@@ -173,8 +202,13 @@ impl<K: Record + Eq, V: Clone> Saving<K, V> {
             if let Some(undoing) = self.undoing.clone()
                 && let Some(position) = unsaved.deferred.pop()
             {
-                let entry = undoing.copy(segments[segment].entry_mut(position));
-                return (self.next, Some(Deferred { entry, segment, undoing }));
+                let entries = vec![undoing.copy(segments[segment].entry_mut(position))];
+                let undoing = Some(undoing);
+                return (self.next, Some(Deferred { entries, segment, is_image, undoing }));
+            }
+            if self.encoder.is_cold && unsaved.removed.is_empty() {
+                let entries = unsaved.take_clones(&segments[segment], chunk.room().min(COLD_BYTES));
+                return (self.next, Some(Deferred { entries, segment, is_image, undoing: None }));
             }
             chunk.add(name, segment, is_image, |bytes| {
                 let enough = bytes.len() + room;
@@ -186,16 +220,29 @@ impl<K: Record + Eq, V: Clone> Saving<K, V> {
     }
 }
 
-impl<K: Record + Eq> Unsaved<K> {
+impl<K: Record + Eq, V: Record> Unsaved<K, V> {
+    /// At least one entry, and more until they have `enough` bytes.
+    fn take_clones(&mut self, segment: &Segment<K, V>, enough: usize) -> Vec<(K, V)> {
+        let (mut entries, mut bytes) = (Vec::new(), 0);
+        let mut unchanged = || self.positions.pop().map(|it| segment.entries()[it].clone());
+        while bytes < enough
+            && let Some(entry) = self.clones.pop().or_else(&mut unchanged)
+        {
+            bytes += 1 + saved_length(entries.push_mut(entry));
+        }
+        entries
+    }
+
     fn is_empty(&self) -> bool {
         self.pre_images.is_empty()
+            && self.clones.is_empty()
             && self.removed.is_empty()
             && self.positions.is_empty()
             && self.deferred.is_empty()
     }
 
     /// Writes until nothing is left, or `bytes` has `enough`.
-    fn write<V>(
+    fn write(
         &mut self,
         encoder: &Encoder<K, V>,
         segment: &mut Segment<K, V>,
@@ -208,6 +255,9 @@ impl<K: Record + Eq> Unsaved<K> {
         }
         while let Some(key) = self.removed.pop_if(|_| bytes.len() < enough) {
             Edit::Removal.write(&key, bytes);
+        }
+        if encoder.is_cold {
+            return;
         }
         while encoder.logging.is_some()
             && bytes.len() < enough

@@ -9,6 +9,8 @@ use super::lists::{self, FreeLists, SCANNED};
 use super::sums::{Row, Sums};
 use super::vertex::Vertex;
 use crate::fetch::{BURST, prefetch, push_if};
+use crate::smallest::Smallest;
+use crate::tally;
 
 /// So many of a vertex's neighbours are fetched before any is looked at.
 const FETCHED_NEIGHBOURS: u32 = 16;
@@ -85,6 +87,7 @@ impl Graph<'_> {
 
     #[inline]
     pub fn at(&self, slot: u32) -> &Vertex {
+        tally::count();
         &self.vertices[slot as usize]
     }
 
@@ -132,15 +135,48 @@ impl Graph<'_> {
         self.list(slot).iter().copied().filter(|&it| it != 0)
     }
 
-    /// The far ends of a vertex's links whose sums are below zero.
-    pub fn debts(&self, slot: u32) -> impl Iterator<Item = u32> {
-        self.at(slot).owes().then(|| self.cache.sums.debts(slot)).into_iter().flatten()
+    /// The far ends of a vertex's links whose sums are below zero, in ascending order from `first` on.
+    pub fn debts(&self, slot: u32, first: u32) -> impl Iterator<Item = u32> {
+        self.at(slot).owes().then(|| self.cache.sums.debts(slot, first)).into_iter().flatten()
     }
 
     /// The far end and the sum of each of a vertex's links, also of those whose sum is below zero.
+    ///
+    /// They never come in the order of a hash table. Links that were removed in that order would leave all the others
+    /// at one end of it, in one run that every search must walk.
     pub fn ends(&self, slot: u32) -> impl Iterator<Item = (u32, i64)> {
-        let debts = self.debts(slot).map(move |far| (far, self.sum(slot, far)));
-        self.neighbours(slot).map(move |far| (far, self.live_sum(slot, far))).chain(debts)
+        let (short, mut long) = match self.at(slot).class() {
+            ..=SCANNED => (self.list(slot), Vec::new()),
+            _ => (&[][..], Vec::from_iter(self.neighbours(slot))),
+        };
+        long.sort_unstable();
+        let live =
+            short.iter().copied().chain(long).map(move |far| (far, self.live_sum(slot, far)));
+        live.chain(self.debts(slot, 0).map(move |far| (far, self.sum(slot, far))))
+    }
+
+    /// Tells of the ends whose far slots are the `most` lowest from `first` on, in no order. Returns the far slot of the
+    /// next, if there is one.
+    #[inline]
+    pub fn some_ends(
+        &self,
+        slot: u32,
+        (first, most): (u32, usize),
+        mut each: impl FnMut(u32, i64),
+    ) -> Option<u32> {
+        let (it, live) = (self.at(slot), self.neighbours(slot).filter(|&far| far >= first));
+        if it.degree() as usize <= most && !it.owes() {
+            live.for_each(|far| each(far, self.live_sum(slot, far)));
+            return None;
+        }
+        let mut lowest = Smallest::new(most + 1);
+        lowest.extend(self.debts(slot, first).take(most + 1).map(|far| (far, false)));
+        lowest.extend(live.map(|far| (far, true)));
+        let lowest = lowest.sorted();
+        for &(far, is_live) in lowest.iter().take(most) {
+            each(far, if is_live { self.live_sum(slot, far) } else { self.sum(slot, far) });
+        }
+        lowest.get(most).map(|it| it.0)
     }
 
     #[inline]
@@ -264,7 +300,7 @@ impl Graph<'_> {
                 it.set_may_repeat();
             }
             if (old < 0) != (new < 0) {
-                it.set_owes(new < 0 || self.cache.sums.debts(slot).next().is_some());
+                it.set_owes(new < 0 || self.cache.sums.debts(slot, 0).next().is_some());
             }
             if it != *self.at(slot) {
                 *self.at_mut(slot) = it;

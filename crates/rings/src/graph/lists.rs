@@ -5,6 +5,7 @@
 use tidewater_dataflow::Cells;
 
 use super::vertex::Vertex;
+use crate::tally;
 
 /// Lists of a higher class than this are hash tables.
 pub const SCANNED: u8 = 5;
@@ -34,6 +35,7 @@ pub fn scan(room: &[u32], far: u32) -> u32 {
 pub fn probe(table: &[u32], far: u32, class: u8) -> u32 {
     let mut at = start(far, class) as usize;
     while (table[at] != far) & (table[at] != 0) {
+        tally::count();
         at = (at + 1) & (table.len() - 1);
     }
     at as u32
@@ -46,6 +48,7 @@ pub fn vacate(lists: &mut Cells<u32>, first: u32, class: u8, mut hole: u32) {
     let behind = |at: u32, from: u32| at.wrapping_sub(from) & mask;
     let mut at = (hole + 1) & mask;
     while let other @ 1.. = lists[(first + at) as usize] {
+        tally::count();
         if behind(at, start(other, class)) >= behind(at, hole) {
             *lists.at_mut(first + hole) = other;
             hole = at;

@@ -81,8 +81,8 @@ impl Sums {
         }
     }
 
-    /// The far ends of a vertex's links whose sum is below zero.
-    pub fn debts(&self, slot: u32) -> impl Iterator<Item = u32> {
-        self.debts.range((slot, 0)..=(slot, u32::MAX)).map(|it| it.1)
+    /// The far ends of a vertex's links whose sum is below zero, in ascending order from `first` on.
+    pub fn debts(&self, slot: u32, first: u32) -> impl Iterator<Item = u32> {
+        self.debts.range((slot, first)..=(slot, u32::MAX)).map(|it| it.1)
     }
 }

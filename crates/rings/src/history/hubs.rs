@@ -12,7 +12,8 @@ use super::facts::Member;
 use super::keys::{Keys, Sieve};
 use super::past::{Past, SCATTERED, Sources};
 use super::past_links::EndFilter;
-use super::smallest::{Smallest, complete_to, keep_smallest};
+use super::smallest::complete_to;
+use crate::smallest::{Smallest, keep_smallest};
 
 const SURVEY: &str = "largest degrees";
 const CANDIDATES: &str = "possible hubs";
@@ -119,7 +120,7 @@ fn large_share(surveys: &[Survey]) -> u64 {
 }
 
 fn survey(past: &mut Past, (filter, limit): (EndFilter, u32)) -> Option<Survey> {
-    let [mut whole, mut shares] = [(); 2].map(|()| Smallest::new(limit));
+    let [mut whole, mut shares] = [(); 2].map(|()| Smallest::new(limit as usize));
     let (mut count, mut ghosts) = (0, [0; 32]);
     each_share(
         past,
@@ -159,7 +160,7 @@ fn shares(past: &mut Past, wanted: SharesWanted) -> Option<(Vec<Share>, ())> {
             && Some(it.id) > after
             && among.as_ref().is_none_or(|among| among.may_have(it.id))
     };
-    let mut found = Smallest::new(count);
+    let mut found = Smallest::new(count as usize);
     each_share(past, filter, is_wanted, |member, ends, live| {
         found.extend((ends > 0).then_some((member.id, ends, live)));
     })?;
@@ -178,16 +179,18 @@ fn each_share(
         let members = past.members(&slots)?;
         let mut degrees = past.degrees(page, filter, |it| is_wanted(&members[it]))?;
         if let EndFilter::Upward = filter {
-            let ends = past.slot_ends(&slots)?;
-            let mut ends = past.with_accounts(&members, ends)?;
-            ends.retain(|it| it.2 > 0 && it.0 > it.1);
-            ends.sort_unstable();
-            for (member, degree) in
-                members.iter().zip(&mut degrees).filter(|it| it.1.0 > 0 && is_wanted(it.0))
-            {
-                let downward = &ends[ends.partition_point(|it| it.0 < member.id)..];
-                degree.0 -= downward.partition_point(|it| it.0 == member.id) as u32;
-            }
+            past.slot_ends(&slots, |past, ends| {
+                let mut ends = past.with_accounts(&members, ends)?;
+                ends.retain(|it| it.2 > 0 && it.0 > it.1);
+                ends.sort_unstable();
+                for (member, degree) in
+                    members.iter().zip(&mut degrees).filter(|it| it.1.0 > 0 && is_wanted(it.0))
+                {
+                    let downward = &ends[ends.partition_point(|it| it.0 < member.id)..];
+                    degree.0 -= downward.partition_point(|it| it.0 == member.id) as u32;
+                }
+                Some(())
+            })?;
         }
         past.spend(SCATTERED * members.len());
         for (member, (taken, live)) in members.iter().zip(degrees) {

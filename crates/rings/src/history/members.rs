@@ -9,10 +9,11 @@ use super::keys::Keys;
 use super::past::{Past, SCATTERED, Sources};
 use super::past_links::EndFilter;
 use super::questions::{homes_of, links_from};
-use super::smallest::{Smallest, smallest};
+use super::smallest::smallest;
 use crate::ids::worker;
 use crate::look_up::Ring;
 use crate::map::Map;
+use crate::smallest::Smallest;
 
 const SCAN: &str = "members";
 const SEARCH: &str = "neighbourhood";
@@ -102,10 +103,13 @@ fn search(past: &mut Past, (accounts, size): (Vec<u64>, u64)) -> Option<Reached>
         if level.len() == 0 || seen.len() as u64 == size {
             break;
         }
-        let ends = past.slot_ends(&level)?.into_iter();
-        level = Keys::some(
-            ends.filter(|it| it.2 > 0 && seen.insert(it.1, ()).is_none()).map(|it| it.1),
-        );
+        let mut next = Vec::new();
+        past.slot_ends(&level, |_, ends| {
+            let new = ends.iter().filter(|it| it.2 > 0 && seen.insert(it.1, ()).is_none());
+            next.extend(new.map(|it| it.1));
+            Some(())
+        })?;
+        level = Keys::some(next);
     }
     let slots = Keys::some(seen.into_keys());
     let members = slots.iter().zip(past.members(&slots)?);
@@ -113,7 +117,7 @@ fn search(past: &mut Past, (accounts, size): (Vec<u64>, u64)) -> Option<Reached>
 }
 
 fn scan(past: &mut Past, Wanted { ring, after, count }: Wanted) -> Option<(Vec<u64>, ())> {
-    let mut found = Smallest::new(count);
+    let mut found = Smallest::new(count as usize);
     for slots in past.pages()? {
         let mut members = past.members(&Keys::All(slots))?;
         past.spend(SCATTERED * members.len());

@@ -23,6 +23,9 @@ pub type End = (u64, u64, i64);
 /// The place of a slot among those that were asked for, the far slot, and the sum.
 pub type SlotEnd = (u32, Slot, i64);
 
+/// Where a read of ends goes on: the place of a slot among those that were asked for, and a far slot.
+pub type Cursor = (u32, Slot);
+
 /// A moment: an epoch, and how many changes to links it had logged.
 type Mark = (Epoch, usize);
 
@@ -61,28 +64,59 @@ impl Past<'_> {
         Some(self.later.iter().find_map(|it| Some(it.logs.as_ref()?.live_links)).unwrap_or(lately))
     }
 
-    /// Each end that some slots had with a sum other than zero, in no order.
-    pub fn slot_ends(&mut self, slots: &Keys) -> Option<Vec<SlotEnd>> {
-        // The present is copied in steps. Each has the place where it stopped, and its moment.
-        let (mut ends, mut steps, mut place) = (Vec::new(), Vec::<(usize, Mark)>::new(), 0);
-        while place < slots.len() {
-            let epoch = self.epoch;
-            let ((shard, open), before) = (self.present()?, ends.len() + place);
-            let (graph, mark) = (shard.forest.graph(), mark(epoch, open));
-            while place < slots.len() && SCATTERED * (ends.len() + place - before) < STEP {
-                (place + 8 < slots.len()).then(|| graph.prefetch_list(slots.at(place + 8), 0));
-                ends.extend(graph.ends(slots.at(place)).map(|(far, sum)| (place as u32, far, sum)));
-                place += 1;
-            }
-            steps.push((place, mark));
-            self.spend(SCATTERED * (ends.len() + place - before));
+    /// Shows `each` all ends that some slots had with a sum other than zero, a bounded number at a time.
+    pub fn slot_ends(
+        &mut self,
+        slots: &Keys,
+        mut each: impl FnMut(&mut Self, Vec<SlotEnd>) -> Option<()>,
+    ) -> Option<()> {
+        let mut next = Some(Cursor::default());
+        while let Some(first) = next {
+            let ends;
+            (ends, next) = self.some_slot_ends(slots, first)?;
+            each(self, ends)?;
         }
-        let Some(&(_, last)) = steps.last() else { return Some(ends) };
+        Some(())
+    }
+
+    /// The next few of those, in no order, and where the rest begin unless there are none.
+    pub fn some_slot_ends(
+        &mut self,
+        slots: &Keys,
+        first: Cursor,
+    ) -> Option<(Vec<SlotEnd>, Option<Cursor>)> {
+        let (most, all) = (self.most_ends(), (slots.len() as u32, 0));
+        // The present is copied in steps. Each has the place after its last, and its moment.
+        let (mut ends, mut steps, mut end) = (Vec::new(), Vec::<(u32, Mark)>::new(), first);
+        while end < all && ends.len() < most {
+            let epoch = self.epoch;
+            let ((shard, open), mut work) = (self.present()?, 0);
+            let (graph, mark) = (shard.forest.graph(), mark(epoch, open));
+            while end < all && ends.len() < most && work < STEP {
+                let (place, slot) = (end.0, slots.at(end.0 as usize));
+                (place + 8 < all.0).then(|| graph.prefetch_list(slots.at(place as usize + 8), 0));
+                let before = ends.len();
+                let next =
+                    graph.some_ends(slot, (end.1, most), |it, sum| ends.push((place, it, sum)));
+                end = next.map_or((place + 1, 0), |far| (place, far));
+                work += SCATTERED * (1 + ends.len() - before);
+            }
+            steps.push((end.0 + u32::from(end.1 > 0), mark));
+            self.spend(work);
+        }
+        let Some(&(_, last)) = steps.last() else { return Some((ends, None)) };
         let (mut deltas, mut is_changed) = (Map::<_, i64>::default(), vec![false; slots.len()]);
         self.link_changes(slots, last, |moment, (place, far, delta)| {
-            if moment < steps[steps.partition_point(|it| it.0 <= place as usize)].1 {
+            if (first..end).contains(&(place, far))
+                && moment < steps[steps.partition_point(|it| it.0 <= place)].1
+            {
                 *deltas.entry((place, far)).or_default() += delta;
                 is_changed[place as usize] = true;
+                // Any number of links may have gone since.
+                if deltas.len() > most + most / 2 {
+                    end = *Vec::from_iter(deltas.keys().copied()).select_nth_unstable(most).1;
+                    deltas.retain(|&it, _| it < end);
+                }
             }
         })?;
         self.spend(ends.len());
@@ -90,8 +124,8 @@ impl Past<'_> {
             *sum -= deltas.remove(&(*place, *far)).unwrap_or(0);
         }
         ends.extend(deltas.into_iter().map(|((place, far), delta)| (place, far, -delta)));
-        ends.retain(|it| it.2 != 0);
-        Some(ends)
+        ends.retain(|it| it.2 != 0 && (it.0, it.1) < end);
+        Some((ends, (end < all).then_some(end)))
     }
 
     /// For each place in a page that `is_wanted`: how many ends it had that the filter may take, and how many live ones. It reads only the
@@ -115,11 +149,14 @@ impl Past<'_> {
         let doubted = page.clone().zip(doubted).enumerate().filter(|it| it.1.1 && is_wanted(it.0));
         let slots = Keys::some(doubted.map(|it| it.1.0));
         slots.iter().for_each(|it| degrees[(it - page.start) as usize] = (0, 0));
-        for (place, _, sum) in self.slot_ends(&slots)? {
-            let (taken, live) = &mut degrees[(slots.at(place as usize) - page.start) as usize];
-            (*taken, *live) =
-                (*taken + u32::from(filter.may_take(sum)), *live + u32::from(sum > 0));
-        }
+        self.slot_ends(&slots, |_, ends| {
+            for (place, _, sum) in ends {
+                let (taken, live) = &mut degrees[(slots.at(place as usize) - page.start) as usize];
+                (*taken, *live) =
+                    (*taken + u32::from(filter.may_take(sum)), *live + u32::from(sum > 0));
+            }
+            Some(())
+        })?;
         Some(degrees)
     }
 

@@ -60,6 +60,7 @@ impl SavedVerdicts {
 impl Verdicts<'_> {
     #[inline]
     pub fn of(&self, port: Port) -> Option<Verdict> {
+        crate::tally::count();
         let &Cell { id: [low, high], size } = self.by_port.get(port.index())?;
         let id = u64::from(high) << 32 | u64::from(low);
         match size {

@@ -10,7 +10,7 @@ use crate::trial::{Ending, Trial};
 
 /// Low limits, under which a graph of thousands is still quick.
 fn brisk(random: &mut Rng) -> Limits {
-    Limits { step: 500, in_flight: 2000, ..Limits::tiny(random) }
+    Limits { step: 500, in_flight: 2000, ends: 300, ..Limits::tiny(random) }
 }
 
 type Link = (u64, u64);
