@@ -271,29 +271,14 @@ impl<T: Record> BorshDeserialize for Cold<T> {
     }
 }
 
-/// For tests: takes each piece at once, into a copy that counts as being out of memory.
-pub(crate) struct EagerStore;
-
-impl ColdStore for EagerStore {
-    fn offer(&self, piece: Weak<Piece>, _: usize) {
-        let piece = piece.upgrade().expect("its maker still has it");
-        piece.move_out(|it| Ok(Arc::new(Bytes::copy_from_slice(it)))).expect("it cannot fail");
-    }
-}
-
-impl StoredPiece for Bytes {
-    fn read(&self) -> Bytes {
-        self.clone()
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::TestDisk;
 
     #[test]
     fn a_value_that_has_left_memory_is_saved_whole_and_leaves_again_when_it_is_restored() {
-        let (storage, value) = (ColdStorage::new(Arc::new(EagerStore)), vec![7u64; 100]);
+        let (storage, value) = (ColdStorage::new(Arc::new(TestDisk::default())), vec![7u64; 100]);
         let (cold, plain) = (storage.put(&value), borsh::to_vec(&value).unwrap());
         assert_eq!(borsh::to_vec(&cold).unwrap(), plain);
         assert_eq!((resident_length(&(0u8, &cold)), cold.get_if_resident()), (1, None));

@@ -289,7 +289,7 @@ impl TestCluster {
         self.engines = engines.collect::<Result<_, _>>()?;
         // Cold values leave memory at once on every other node, and never on the rest.
         let with_disks = self.engines.iter().skip(1).step_by(2);
-        with_disks.for_each(|it| it.keep_cold_in(Arc::new(crate::cold::EagerStore)));
+        with_disks.for_each(|it| it.keep_cold_in(Arc::new(crate::TestDisk::default())));
         self.checkpoints.restore(&self.engines, survivors);
         self.engines.iter().for_each(Engine::start);
         Ok(())

@@ -152,3 +152,14 @@ fn a_cut_that_is_made_after_a_pause_has_nothing_of_the_next_epoch() {
     });
     assert_eq!(late, usual);
 }
+
+#[test]
+fn a_panic_in_the_forecast_fails_the_job_and_not_its_caller() {
+    let mut engine = engine(|scope| scope.reserve_memory(|_| panic!("too dear")), 0);
+    engine.catch_panics();
+    let (acknowledged, times) = (&RowCounts::new(), Times::default());
+    let (open, vetting) = (Epoch(0), Vetting::None);
+    let awaited = Awaited { acknowledged, offer: None, unread_bytes: 0, open, vetting, times };
+    assert!(engine.reserve(&awaited).is_unknown && engine.reserve(&awaited).is_unknown);
+    assert_eq!(engine.failure().unwrap().message, "too dear (in the forecast of memory)");
+}

@@ -314,3 +314,46 @@ impl Writer<'_, u64, ()> {
         marks
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewater::{Reads, TestCluster, TestDisk};
+
+    use super::*;
+
+    /// Every row is renewed in each epoch, and so many others come and go.
+    fn export(rows: u64, brief: u64) {
+        let job = move |scope: &Scope| {
+            let disk = Arc::new(TestDisk::default());
+            let retention = scope.retention("retention", Reads::LookUps);
+            let table = Table::new("rows", |_, _: &u64| WorkerId(0)).open(scope, &retention);
+            let table = Dated { storage: ColdStorage::new(disk.clone()), ..table };
+            for epoch in 0..40 {
+                let mut writer = table.write(Epoch(epoch));
+                (0..rows).for_each(|key| _ = writer.set(key, Some(epoch).filter(|&it| it < 38)));
+                (0..brief).for_each(|key| _ = writer.set(!key, Some(0).filter(|_| epoch % 2 == 1)));
+                drop(writer);
+                table.expire();
+            }
+            let (mut found, mut next, pages) = (Vec::new(), Some(0), table.log.lock().len());
+            while let Some(first) = next {
+                let some;
+                (some, next) = table.rows_from(Epoch(2), first).unwrap();
+                assert!(disk.take_reads() <= pages, "one question has read the log again");
+                assert!(some.len() <= 4 * ROWS_AT_A_TIME, "an answer has {} rows", some.len());
+                found.extend(some);
+            }
+            found.sort_unstable();
+            assert_eq!(found, Vec::from_iter((0..rows).map(|key| (key, 2))));
+        };
+        TestCluster::new(job, 1, 1, 0).unwrap();
+    }
+
+    #[test]
+    fn each_part_of_an_export_of_the_past_is_bounded_and_reads_the_log_once() {
+        export(5, 0);
+        export(300, 100);
+    }
+}

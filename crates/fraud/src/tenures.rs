@@ -269,6 +269,13 @@ mod tests {
     }
 
     #[test]
+    fn a_tenure_that_a_release_has_saved_reads_the_same_in_every_build() {
+        let saved = Paged { check: 0, last_and_page: 0xF_FFFE_00C9 << PAGE_BITS | 7 };
+        assert_eq!((saved.last(), saved.page()), (FOR_NOW, 7));
+        assert!(Found::Paged(saved).place_in(Epoch(100)) == Some(Place::Second));
+    }
+
+    #[test]
     fn texts_stay_readable_as_their_pages_thin_out_and_no_page_stays_nearly_empty() {
         for seed in 0..10 {
             let job = move |scope: &Scope| {

@@ -230,3 +230,38 @@ fn entries(mut page: &[u8]) -> impl Iterator<Item = (u64, &[u8])> {
 fn as_text(bytes: &[u8]) -> &str {
     str::from_utf8(bytes).expect("it was text when it was added")
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater::{SegmentSet, TestCluster, TestDisk};
+
+    use super::*;
+
+    #[test]
+    fn sparse_pages_are_emptied_without_a_wait_for_the_disk() {
+        let job = |scope: &Scope| {
+            let disk = Arc::new(TestDisk::slow());
+            let storage = ColdStorage::new(disk.clone());
+            let saved = SavedTexts { storage, ..SavedTexts::new(scope) };
+            let (mut texts, mut moved) = (saved.lock(), Vec::new());
+            let pages = Vec::from_iter((0..2000).map(|code| texts.add(code, "id")));
+            let is_wanted = |code: u64| code.is_multiple_of(5);
+            (0..2000)
+                .filter(|&it| !is_wanted(it))
+                .for_each(|it| texts.drop_from(pages[it as usize]));
+            let mut sweep = |texts: &mut Texts, part| {
+                texts.empty_the_sparse(part, |_, _, code, _| moved.push(code));
+            };
+            let before = texts.pages();
+            (0..3 * SegmentSet::COUNT).for_each(|it| sweep(&mut texts, it % SegmentSet::COUNT));
+            assert_eq!((disk.take_reads(), texts.pages()), (0, before));
+            assert_eq!(disk.catch_up(), before);
+            sweep(&mut texts, 0);
+            assert_eq!((disk.take_reads(), texts.pages()), (before, 0));
+            moved.sort_unstable();
+            let closed = (0..2000).filter(|&it| pages[it as usize] != pages[1999]);
+            assert_eq!(moved, Vec::from_iter(closed));
+        };
+        TestCluster::new(job, 1, 1, 0).unwrap();
+    }
+}

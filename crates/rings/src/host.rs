@@ -95,13 +95,17 @@ impl<S: Stage> Host<S> {
         self.news.output.send(capability, notes.into_iter().map(News::Note).collect());
     }
 
+    /// Call it once the last epoch is complete, before its journal is sealed, which needs the memory.
+    pub fn end_epoch(&mut self) {
+        self.phase.memory.end_epoch();
+    }
+
     /// Call it in the epoch's first step, before anything changes.
     pub fn begin_epoch(&mut self, run: &mut Run, cx: &mut Context) {
         if self.phase.stage.begin_epoch(cx.epoch) {
             self.book(&later(&run.capability, APPLY, 0), run.agenda);
         }
         let (AsPhase { stage, memory, .. }, mut notes) = (&mut self.phase, Vec::new());
-        memory.begin_epoch();
         let shares = stage.survey(&mut Present::new(cx, memory), &mut notes);
         self.surveyed = Some(cx.epoch);
         self.sharing = shares.then(|| later(&run.capability, OPEN, 1));

@@ -135,7 +135,7 @@ impl BorshSerialize for Message {
             Self::AskKey(ref row) => row.write(1, writer),
             Self::Apply(_, ref row) => row.write(2, writer),
             Self::Ghost { account, old, new, .. } => {
-                head(account, old.bits(), GHOST).and_then(|()| varint::write(&new.0, writer))
+                head(account, old.packed(), GHOST).and_then(|()| varint::write(&new.0, writer))
             }
             Self::Left { account, home } => head(account, number_of(home).into(), LEFT),
             Self::Rehome { account, home, .. } => head(account, home.into(), REHOME),
@@ -155,7 +155,7 @@ impl BorshDeserialize for Message {
             (1, _) => Self::AskKey(Row::read(pair, reader)?),
             (2, _) => Self::Apply(to, Row::read(pair, reader)?),
             (_, GHOST) => {
-                let (old, new) = (Label::from_bits(number), Port(varint::read(reader)?));
+                let (old, new) = (Label::unpack(number), Port(varint::read(reader)?));
                 Self::Ghost { to, account, old, new }
             }
             (_, LEFT) => Self::Left { account, home: home_of(number as u32) },

@@ -3,6 +3,7 @@
 //! All that have stayed in one giant are one part, so the cost follows the epoch's changes and not the giant's size.
 
 use std::cell::OnceCell;
+use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 use tidewater_dataflow::Epoch;
@@ -40,10 +41,11 @@ pub struct Parts {
     settled: Vec<Settled>,
     contents: Vec<Contents>,
     newcomers: FixedBitSet,
-    /// Each newcomer's part and slot, in ascending order.
-    listed: Vec<(u32, Slot)>,
-    /// The part of each newcomer's slot, and of the stayers of each tree and alias.
-    by_slot: Map<u32, u32>,
+    /// Each newcomer's slot and part, in ascending order.
+    by_slot: Vec<(Slot, u32)>,
+    /// Those slots, part by part.
+    listed: Vec<Slot>,
+    /// The part of the stayers of each tree and alias.
     by_tree: Map<u32, u32>,
     by_alias: Map<u32, u32>,
     /// The open trees of those aliases, each after its part. It takes a pass over all open trees, so it is made once.
@@ -65,7 +67,8 @@ fn sorted<T: Ord>(entries: impl Iterator<Item = T>) -> Vec<T> {
 }
 
 enum Contents {
-    Newcomers,
+    /// Where their slots are listed.
+    Newcomers(Range<u32>),
     /// The stayers of a lower tree.
     Tree(u32),
     /// The stayers of its aliases, and of these lower trees, which have another alias than they had.
@@ -126,22 +129,23 @@ impl Parts {
 
         // The hash has a random seed.
         let mut by_rings = foldhash::HashMap::default();
+        parts.by_slot.reserve(comparison.changed_slots());
         parts.newcomers = comparison.newcomers(true, |it| {
             if it.old.is_none() && it.new.ring.size == 1 {
                 return;
             }
             let rings = (it.old.map(|old| old.id), it.new.ring.id);
-            let add =
-                || parts.add(comparison, (it.old, &it.new), (0, u64::MAX), Contents::Newcomers);
+            let add = || {
+                parts.add(comparison, (it.old, &it.new), (0, u64::MAX), Contents::Newcomers(0..0))
+            };
             let place = *by_rings.entry(rings).or_insert_with(add);
             let part = &mut parts.settled[place as usize];
             (part.accounts, part.least) = (part.accounts + 1, part.least.min(it.account));
-            parts.listed.extend((it.slot != 0).then_some((place, it.slot)));
+            parts.by_slot.extend((it.slot != 0).then_some((it.slot, place)));
             of_tree.entry(it.tree).and_modify(|accounts| *accounts += 1);
             count(&it.new, 1);
         });
-        parts.listed.sort_unstable();
-        parts.by_slot = parts.listed.iter().map(|&(place, slot)| (slot, place)).collect();
+        parts.list_newcomers();
 
         // A giant has several aliases, and its trees go from one to another. All these stayers are one part.
         let mut rests = foldhash::HashMap::default();
@@ -203,10 +207,14 @@ impl Parts {
     pub fn of_slot(&self, shard: &Shard, slot: Slot) -> Option<PartId> {
         let tree = shard.forest.graph().at(slot).tree;
         let place = match self.newcomers.contains(slot as usize) {
-            true => self.by_slot.get(&slot),
-            false => self.by_tree.get(&tree).or_else(|| self.by_alias.get(&alias_of(shard, tree)?)),
+            true => with_key(&self.by_slot, slot).next(),
+            false => self
+                .by_tree
+                .get(&tree)
+                .or_else(|| self.by_alias.get(&alias_of(shard, tree)?))
+                .copied(),
         };
-        place.map(|&it| PartId(it))
+        place.map(PartId)
     }
 
     /// Appends a part's slots. An account that has lost its links as it moved here may have none.
@@ -223,9 +231,28 @@ impl Parts {
                 with_key(open, place).for_each(|it| lower_trees(shard, it, &mut add));
                 trees
             }
-            Contents::Newcomers => return slots.extend(with_key(&self.listed, place)),
+            Contents::Newcomers(it) => {
+                return slots.extend(&self.listed[it.start as usize..it.end as usize]);
+            }
         };
         each_stayer(shard, &trees, &self.newcomers, |_, slot, _| slots.push(slot));
+    }
+
+    /// While all parts are of newcomers: gives each the room for its accounts in `listed`, and fills that.
+    fn list_newcomers(&mut self) {
+        self.by_slot.sort_unstable();
+        let mut end = 0;
+        for (part, contents) in self.settled.iter().zip(&mut self.contents) {
+            *contents = Contents::Newcomers(end..end);
+            end += u32::try_from(part.accounts).expect("a shard has fewer than 2^32 accounts");
+        }
+        self.listed = vec![0; end as usize];
+        for &(slot, place) in &self.by_slot {
+            if let Contents::Newcomers(places) = &mut self.contents[place as usize] {
+                self.listed[places.end as usize] = slot;
+                places.end += 1;
+            }
+        }
     }
 
     /// Finds the smallest account of each part that is the stayers of a tree.

@@ -53,7 +53,8 @@ impl<K> Changes<K> {
     #[inline]
     pub fn note(&mut self, segment: usize, position: usize, event: Event<K>) -> bool {
         if self.waiting.len() < self.most_waiting {
-            self.waiting.push((segment as u8, position as u32, event));
+            let position = u32::try_from(position).expect("a segment has fewer than 2^32 entries");
+            self.waiting.push((segment as u8, position, event));
             return true;
         }
         if !self.waiting.is_empty() || self.segments.is_empty() {

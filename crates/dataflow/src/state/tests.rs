@@ -414,3 +414,38 @@ fn chunks_of_every_stored_layout_restore() {
     assert_eq!(contents(&chain[..1]), ["8b", "9c", "7a"]);
     assert_eq!(contents(&chain), ["9c", "10d", "7az"]);
 }
+
+#[test]
+fn cold_values_are_saved_as_they_were_at_the_cut_with_no_read_but_those_ahead() {
+    use crate::{Cold, ColdStorage, TestDisk};
+    let disk = Arc::new(TestDisk::slow());
+    let (storage, cuts) = (ColdStorage::new(disk.clone()), Arc::new(Cuts::new(Epoch(0))));
+    let new = || {
+        let (placement, router) = (Placement::ByKey, Router::new(1, 1));
+        let ownership = Ownership { name: "cold".into(), placement, router, worker: WorkerId(0) };
+        let map = State::new(SecretHasher::new(0, 2), ownership, Packing::plain(), cuts.clone());
+        let (map, mut states) = (map.with_cold_values(storage.clone()), States::default());
+        states.insert("cold", map.clone());
+        (map, states)
+    };
+    let (map, states): (State<u16, Cold<Vec<u16>>>, _) = new();
+    (0..2000).for_each(|key| _ = map.lock().insert(key, storage.put(&vec![key; 50])));
+    cuts.make(Cut::full(Epoch(0)));
+    (0..500).for_each(|key| _ = map.lock().remove(&key));
+    (500..900).for_each(|key| _ = map.lock().insert(key, storage.put(&vec![])));
+    assert_eq!(disk.take_reads(), 0, "a change has waited for the disk");
+
+    let (mut chunks, mut is_done) = (Vec::new(), false);
+    while !is_done {
+        let Saved::Chunk { bytes, segments, last, .. } = states.save(Epoch(0), 9000) else {
+            panic!()
+        };
+        (is_done, _) = (last, chunks.push((bytes, segments)));
+    }
+    assert_eq!((disk.take_reads(), disk.catch_up()), (2000, 2000));
+    cuts.abandon();
+    let (restored, states) = new();
+    chunks.iter().for_each(|it| states.restore(&it.0, it.1).unwrap());
+    assert_eq!(restored.lock().len(), 2000);
+    assert!(restored.lock().iter().all(|(&key, value)| value.get() == vec![key; 50]));
+}

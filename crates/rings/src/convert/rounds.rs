@@ -72,7 +72,8 @@ impl Rounds {
             self.feed.moves.extend(outcome.moves);
         }
         for vertex @ &Vertex { account, .. } in block.vertices() {
-            let links = block.links(vertex).count() as u16;
+            let links =
+                u16::try_from(block.links(vertex).count()).expect("larger vertices were split");
             if vertex.is_part() {
                 out.push(Message::Part {
                     account,

@@ -9,19 +9,17 @@ use fixedbitset::FixedBitSet;
 use tidewater_dataflow::Epoch;
 
 use super::chains::{Chains, Found, Newcomer, OldNodes, Outcome, TOGETHER, lower};
+use super::changed_slots::{ChangedSlot, ChangedSlots};
 use super::facts::{Kind, Member, Next, Node};
 use super::journal::Journal;
 use super::keys::in_order;
 use super::trees::walk_together;
 use crate::fetch::prefetch;
 use crate::forest::Tier;
-use crate::ids::{Port, Slot};
+use crate::ids::Port;
 use crate::look_up::Ring;
 use crate::map::Map;
 use crate::shard::Shard;
-
-/// So many added slots are read at a time.
-const NEW_AT_A_TIME: u32 = 1 << 12;
 
 /// The stayers of a tree or of an alias, if it has any.
 #[derive(Clone, Copy)]
@@ -38,44 +36,25 @@ pub struct Comparison<'a, 's> {
     pub(super) changes: Changes,
 }
 
-/// A slot, what it held, and what it holds now.
-pub(super) type ChangedSlot = (Slot, Member, Member);
-
 /// What a comparison begins by finding. It can be kept from step to step.
 pub(super) struct Changes {
-    pub slots: Vec<ChangedSlot>,
+    pub slots: ChangedSlots,
     /// The nodes that have changed, in ascending order, with where they led.
     pub nodes: Vec<(Node, Next)>,
     old_nodes: OldNodes,
     continues: Map<u32, Option<u64>>,
 }
 
-/// The old slots that have changed, in ascending order. Verdicts change none.
-pub(super) fn changed_slots(journal: &Journal, shard: &Shard) -> Vec<ChangedSlot> {
-    assert!(journal.is_sifted(), "the shard has changed in this step");
-    let order = in_order(journal.slots.iter().map(|it| it.0));
-    let mut slots = Vec::with_capacity(order.len());
-    for group in order.chunks(TOGETHER) {
-        group.iter().for_each(|it| shard.forest.graph().prefetch_vertex(it.0));
-        group.iter().for_each(|it| prefetch(&journal.slots, it.1 as usize));
-        for &(slot, place) in group {
-            let (old, new) = (journal.slots[place as usize].1, Member::now(shard, slot));
-            slots.extend((old != new).then_some((slot, old, new)));
-        }
-    }
-    slots
-}
-
 impl<'a, 's> Comparison<'a, 's> {
     pub fn new(journal: &'a Journal, shard: &'a Shard<'s>) -> Self {
-        Self::with_slots(journal, shard, changed_slots(journal, shard))
+        Self::with_slots(journal, shard, ChangedSlots::new(journal, shard))
     }
 
-    /// The same, given the [`changed_slots`].
+    /// The same, given the changed slots.
     pub(super) fn with_slots(
         journal: &'a Journal,
         shard: &'a Shard<'s>,
-        slots: Vec<ChangedSlot>,
+        slots: ChangedSlots,
     ) -> Self {
         assert!(journal.is_sifted(), "the shard has changed in this step");
         let order = in_order(journal.nodes.iter().map(|it| it.0.0));
@@ -95,6 +74,18 @@ impl<'a, 's> Comparison<'a, 's> {
 
     fn chains(&self) -> Chains<'_, 's> {
         Chains::new(self.shard, &self.changes.old_nodes, &self.changes.continues)
+    }
+
+    /// The old slots that have changed, in ascending order and in groups.
+    pub(super) fn slots(
+        &self,
+    ) -> impl Iterator<Item = impl Iterator<Item = ChangedSlot> + Clone> + Clone {
+        self.changes.slots.groups(self.journal, self.shard)
+    }
+
+    /// How many those are.
+    pub fn changed_slots(&self) -> usize {
+        self.changes.slots.len()
     }
 
     pub fn epoch(&self) -> Epoch {
@@ -139,33 +130,33 @@ impl<'a, 's> Comparison<'a, 's> {
         let mut arrivals = foldhash::HashMap::from_iter(self.journal.arrivals.iter().copied());
         let (mut slots, mut chains) = (FixedBitSet::new(), self.chains());
         let (mut group, mut found) = (Vec::new(), Vec::new());
-        let mut compare = |some: &[ChangedSlot]| {
-            slots.grow(some.last().map_or(0, |it| it.0 as usize + 1));
-            for some in some.chunks(TOGETHER) {
-                group.clear();
-                group
-                    .extend(some.iter().filter(|it| it.2.is_at_home() && !is_stayer(&it.1, &it.2)));
-                let old_tree =
-                    |old: Member, new: Member| lower(old.tree).filter(|_| old.id == new.id);
-                let ends =
-                    chains.follow(group.iter().map(|&(_, old, new)| [old_tree(old, new), None]));
-                found.clear();
-                for (&(slot, old, new), &[before, _]) in group.iter().zip(ends) {
-                    let old = match old_tree(old, new) {
-                        Some(_) => before.map(|it| it.ring),
-                        None => arrivals.remove(&new.id),
-                    };
-                    slots.insert(slot as usize);
-                    found.push(Found { slot, account: new.id, tree: new.tree, old });
-                }
-                each(&found);
+        let mut compare = |group: &mut Vec<ChangedSlot>| {
+            group.retain(|it| it.2.is_at_home() && !is_stayer(&it.1, &it.2));
+            if let Some(last) = group.last().filter(|it| it.0 as usize >= slots.len()) {
+                slots.grow((2 * last.0 as usize + 1).min(self.shard.forest.graph().len() as usize));
             }
+            let old_tree = |old: Member, new: Member| lower(old.tree).filter(|_| old.id == new.id);
+            let ends = chains.follow(group.iter().map(|&(_, old, new)| [old_tree(old, new), None]));
+            found.clear();
+            for ((slot, old, new), &[before, _]) in group.drain(..).zip(ends) {
+                let old = match old_tree(old, new) {
+                    Some(_) => before.map(|it| it.ring),
+                    None => arrivals.remove(&new.id),
+                };
+                slots.insert(slot as usize);
+                found.push(Found { slot, account: new.id, tree: new.tree, old });
+            }
+            each(&found);
         };
-        compare(&self.changes.slots);
+        for some in self.slots() {
+            group.extend(some);
+            compare(&mut group);
+        }
         let (start, end) = (self.journal.added.start, self.shard.forest.graph().len());
-        for first in (start..end).step_by(NEW_AT_A_TIME as usize).take_while(|_| through_added) {
+        for first in (start..end).step_by(TOGETHER).take_while(|_| through_added) {
             let new = |slot| (slot, Member::default(), Member::now(self.shard, slot));
-            compare(&Vec::from_iter((first..end.min(first + NEW_AT_A_TIME)).map(new)));
+            group.extend((first..end).take(TOGETHER).map(new));
+            compare(&mut group);
         }
         let mut others = Vec::from_iter(arrivals);
         others.sort_unstable_by_key(|it| it.0);
@@ -188,8 +179,8 @@ impl<'a, 's> Comparison<'a, 's> {
     /// The old alias of each account that was in a giant here, and has left its tree or this worker.
     pub fn leavers(&self) -> impl Iterator<Item = u32> {
         let mut chains = self.chains();
-        self.changes.slots.chunks(TOGETHER).flat_map(move |group| {
-            let left = group.iter().filter(|it| !is_stayer(&it.1, &it.2));
+        self.slots().flat_map(move |group| {
+            let left = group.filter(|it| !is_stayer(&it.1, &it.2));
             let ends = chains.follow(left.map(|it| [lower(it.1.tree), None]));
             Vec::from_iter(ends.iter().filter_map(|[before, _]| before.as_ref()?.alias))
         })

@@ -3,6 +3,8 @@
 //! Newcomers that change ring are listed, which costs less than their journal does. So are stayers, up to an allowance.
 //! Beyond that the feed names only their trees, and of a load only its slots. Those rows are made when they are read.
 
+use std::iter::zip;
+
 use fixedbitset::FixedBitSet;
 
 use super::chains::{Found, Newcomer};
@@ -38,7 +40,7 @@ pub(super) struct Newcomers(Vec<Found>, FixedBitSet);
 
 impl Newcomers {
     pub fn new(comparison: &Comparison) -> Self {
-        let mut found = Vec::with_capacity(comparison.changes.slots.len());
+        let mut found = Vec::with_capacity(comparison.changed_slots());
         let through_added = first_loaded(comparison).is_none();
         let slots = comparison.find_newcomers(through_added, |it| found.extend_from_slice(it));
         Self(found, slots)
@@ -77,7 +79,8 @@ impl Draft {
     /// They may have been `found` ahead.
     pub fn list_newcomers(&mut self, comparison: &Comparison, found: Option<Newcomers>) {
         let Self { unlisted, loaded, listing, .. } = self;
-        listing.listed.reserve(comparison.changes.slots.len());
+        listing.accounts.reserve(comparison.changed_slots());
+        listing.places.reserve(comparison.changed_slots());
         let list = |it: Newcomer| {
             let is_its_own = it.account == it.new.ring.id;
             let is_unlisted = || {
@@ -157,28 +160,32 @@ impl FeedRows {
 
 #[derive(Default)]
 struct Listing {
-    listed: Vec<[u64; 2]>,
+    /// Each account, and its ring as [`FeedRows::listed`] has it.
+    accounts: Vec<u64>,
+    places: Vec<u32>,
     rings: Vec<[u64; 1]>,
     /// The places of recent rings, by a hash.
-    recent: Vec<u64>,
+    recent: Vec<u32>,
 }
 
 impl Listing {
     fn add(&mut self, account: u64, ring: u64) {
+        self.accounts.push(account);
         if account == ring {
-            return self.listed.push([account, 0]);
+            return self.places.push(0);
         }
         self.recent.resize(RECENT, 0);
         let place = &mut self.recent[mix(ring) as usize % RECENT];
         if *place == 0 || self.rings[*place as usize - 1] != [ring] {
             self.rings.push([ring]);
-            *place = self.rings.len() as u64;
+            *place = u32::try_from(self.rings.len()).expect("a shard has fewer than 2^32 accounts");
         }
-        self.listed.push([account, *place]);
+        self.places.push(*place);
     }
 
     fn finish(self, renames: Vec<(u64, u64)>) -> FeedRows {
-        let listed = Table::new(self.listed.iter().copied());
+        let listed =
+            Table::new(zip(&self.accounts, &self.places).map(|it| [*it.0, (*it.1).into()]));
         FeedRows {
             renames,
             listed,

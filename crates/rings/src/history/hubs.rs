@@ -12,7 +12,7 @@ use super::facts::Member;
 use super::keys::{Keys, Sieve};
 use super::past::{Past, SCATTERED, Sources};
 use super::past_links::EndFilter;
-use super::smallest::complete_to;
+use super::smallest::{as_count, complete_to};
 use crate::smallest::{Smallest, keep_smallest};
 
 const SURVEY: &str = "largest degrees";
@@ -72,7 +72,7 @@ pub async fn most_ends<J: AsOf>(
 ) -> Result<Vec<(u64, u64, u64)>, J::Error> {
     let (workers, count) =
         (job.router().workers(), SHARES_AT_A_TIME.div_ceil(job.router().workers()));
-    let surveys: Vec<Survey> = job.ask_all_retained(SURVEY, (filter, limit as u32)).await?;
+    let surveys: Vec<Survey> = job.ask_all_retained(SURVEY, (filter, as_count(limit))).await?;
     let mut ranks = Vec::from_iter(surveys.iter().flat_map(|it| &it.whole).copied());
     keep_smallest(&mut ranks, limit);
     let largest =

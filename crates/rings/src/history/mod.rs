@@ -7,7 +7,7 @@
 //! |---|---|
 //! | What is remembered of slots, trees and verdicts | `facts` |
 //! | How an epoch is recorded, and then sealed and kept | `journal`, `sealing`, `sealed`, `archive`, `table` |
-//! | Which accounts an epoch has given another ring | `comparison`, `chains`, `trees`, `feed` |
+//! | Which accounts an epoch has given another ring | `comparison`, `changed_slots`, `chains`, `trees`, `feed` |
 //! | One worker as of an epoch | `past`, `past_links`, `past_rings`, `keys` |
 //! | What workers are asked, and how their answers are put together | `answers`, and the other files |
 
@@ -15,6 +15,7 @@ pub mod answers;
 mod archive;
 pub mod census;
 pub mod chains;
+mod changed_slots;
 pub mod comparison;
 mod facts;
 mod feed;

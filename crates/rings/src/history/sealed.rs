@@ -53,16 +53,19 @@ pub struct Overwritten(Option<[FixedBitSet; 3]>);
 
 impl OldFacts {
     pub fn new(comparison: &Comparison) -> Option<Self> {
-        let Comparison { changes: Changes { slots, nodes, .. }, journal, shard } = comparison;
+        let Comparison { changes: Changes { nodes, .. }, journal, shard } = comparison;
         let count = journal.added.start;
-        if slots.is_empty() && nodes.is_empty() && count >= shard.forest.graph().len() {
+        if comparison.changed_slots() == 0
+            && nodes.is_empty()
+            && count >= shard.forest.graph().len()
+        {
             return None;
         }
+        let slots = comparison.slots().flatten();
         let changed =
-            slots.iter().filter(|(_, old, new)| (old.tree, old.role) != (new.tree, new.role));
-        let left = slots
-            .iter()
-            .filter(|(_, old, new)| old.account().is_some_and(|it| Some(it) != new.account()));
+            slots.clone().filter(|(_, old, new)| (old.tree, old.role) != (new.tree, new.role));
+        let left =
+            slots.filter(|(_, old, new)| old.account().is_some_and(|it| Some(it) != new.account()));
         let nodes = nodes.iter().map(|it| (u64::from(it.0.0), it.1.encode()));
         Some(Self {
             count,

@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use tidewater_dataflow::Epoch;
 
-use super::comparison::{ChangedSlot, Changes, Comparison, changed_slots};
+use super::changed_slots::ChangedSlots;
+use super::comparison::{Changes, Comparison};
 use super::feed::{Draft, Newcomers};
 use super::feed_rows::FeedRows;
 use super::journal::Journal;
@@ -15,11 +16,14 @@ use super::sealed::{Logs, OldFacts};
 use crate::limits::Limits;
 use crate::shard::Shard;
 
+/// What is found ahead takes more memory than the journal does, so it is done for at most so many steps' worth of slots.
+const STEPS_AHEAD: usize = 16;
+
 /// How far a worker has come. It is not saved, since it can all be done again.
 #[derive(Default)]
 pub struct Sealing {
     /// What has been found ahead, and in which epoch.
-    slots: Option<(Epoch, Vec<ChangedSlot>)>,
+    slots: Option<(Epoch, ChangedSlots)>,
     newcomers: Option<Newcomers>,
     done: Option<(Changes, Done)>,
 }
@@ -44,11 +48,12 @@ fn is_long(journal: &Journal, limits: &Limits) -> bool {
 impl Sealing {
     /// Takes a step ahead, and returns whether there is another. Only verdicts may change from now until the epoch ends.
     pub fn work_ahead(&mut self, journal: &Journal, shard: &Shard, limits: &Limits) -> bool {
-        if self.newcomers.is_some() || !is_long(journal, limits) {
+        let is_huge = journal.slots.len() > STEPS_AHEAD * limits.step;
+        if self.newcomers.is_some() || !is_long(journal, limits) || is_huge {
             return false;
         }
         let slots = match self.slots.take() {
-            None => changed_slots(journal, shard),
+            None => ChangedSlots::new(journal, shard),
             Some((_, slots)) => {
                 let comparison = Comparison::with_slots(journal, shard, slots);
                 self.newcomers = Some(Newcomers::new(&comparison));
@@ -70,7 +75,7 @@ impl Sealing {
         loop {
             let Some((changes, done)) = take(&mut self.done) else {
                 let ahead = self.slots.take().inspect(|it| assert_eq!(it.0, journal.epoch));
-                let slots = ahead.map_or_else(|| changed_slots(journal, shard), |it| it.1);
+                let slots = ahead.map_or_else(|| ChangedSlots::new(journal, shard), |it| it.1);
                 let changes = Comparison::with_slots(journal, shard, slots).changes;
                 self.done = Some((changes, Done::Comparing));
                 if is_long {

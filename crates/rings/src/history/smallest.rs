@@ -11,7 +11,8 @@ pub async fn smallest<J: AsOf, Q: Record + Sync, T: Record + Ord + Copy, R: Reco
     wanted: impl Fn(u32) -> Q,
 ) -> Result<Vec<T>, J::Error> {
     // Items are usually spread evenly, so each worker is first asked for little over its share.
-    let mut count = 2 * limit as u32 / job.router().workers() + 16;
+    let mut count =
+        as_count((limit.saturating_mul(2) / job.router().workers() as usize).saturating_add(16));
     loop {
         let shares: Vec<(Vec<T>, R)> = job.ask_all_retained(name, wanted(count)).await?;
         let complete_to = complete_to(&shares, count);
@@ -24,8 +25,13 @@ pub async fn smallest<J: AsOf, Q: Record + Sync, T: Record + Ord + Copy, R: Reco
             items.truncate(limit);
             return Ok(items);
         }
-        count = (limit as u32).min(8 * count);
+        count = as_count(limit).min(count.saturating_mul(8));
     }
+}
+
+/// How many items to ask one worker for. No answer could hold more than this gives at most.
+pub(super) fn as_count(limit: usize) -> u32 {
+    u32::try_from(limit).unwrap_or(u32::MAX)
 }
 
 /// The item up to which no worker has left any out, if some may have had more than `count`.

@@ -112,7 +112,7 @@ impl Staged {
                     staging.set_aside(list);
                     continue;
                 }
-                let first_end = bucket.ends.len() as u32;
+                let first_end = u32::try_from(bucket.ends.len()).expect("a bucket has few ends");
                 let (mut awaited, mut weight) = (0, ACCOUNT);
                 for it in list {
                     let is_searched = it.total != 0 && !owner.is_hub(it.far);
@@ -124,7 +124,8 @@ impl Staged {
                 }
                 let at = bucket.suggested(list[0].key).max(bucket.vertices.len());
                 bucket.vertices.resize(at, Vertex::default());
-                let (degree, stage) = (list.len() as u16, Stage::Unreached);
+                let degree = u16::try_from(list.len()).expect("with more it would be a hub");
+                let stage = Stage::Unreached;
                 let rest = Vertex::default();
                 let vertex = Vertex { account, first_end, weight, degree, awaited, stage, ..rest };
                 bucket.vertices.push(vertex);

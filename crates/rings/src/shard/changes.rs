@@ -90,7 +90,10 @@ impl Shard<'_> {
         counts.came += u64::from(!is_move && old <= 0 && new > 0);
         counts.went += u64::from(!is_move && old > 0 && new <= 0);
         changed.resize(changed.len().max(a.max(b) as usize / COUNTED + 1), 0);
-        [a, b].into_iter().for_each(|it| changed[it as usize / COUNTED] += 1);
+        for page in [a, b].map(|it| it as usize / COUNTED) {
+            // A job with no stage never takes them.
+            changed[page] = changed[page].saturating_add(1);
+        }
         if new == 0 {
             [a, b].into_iter().for_each(|it| slots.note_if_unused(&self.forest, it));
         }
