@@ -113,6 +113,10 @@ impl FailureDetector {
             return;
         }
         let is_back = entry.heartbeat.as_ref().is_none_or(|last| last.incarnation != run);
+        // It may still be far behind in the log.
+        if is_back && !cx.ledger.reaches(node) {
+            return;
+        }
         if is_back {
             entry.present_since = cx.now;
             // It must know of the holds before it is given workers, which would forget those epochs.
@@ -387,6 +391,7 @@ impl FailureDetector {
             replicas: (0..wanted.max(cx.places_in_use())).map(running).collect(),
             mixed,
             most_members: most_members(cx.voters(), &cx.config) as usize,
+            fewest_that_hold: cx.memory.fewest_that_hold() as usize,
         }
     }
 

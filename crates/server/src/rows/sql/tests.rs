@@ -1,13 +1,14 @@
 use tidewater_ledger::Timestamp;
 
 use super::*;
+use crate::rows::edition::Edition;
 use crate::rows::value::Value;
 
 const NAMES: [&str; 8] = ["status", "cents", "from", "device.id", "ts", "is_test", "gone", "big"];
 
 fn test(text: &str, row: [Value; 8]) -> Result<Option<bool>, Mismatch> {
     let place = |name: &str| NAMES.iter().position(|it| *it == name).unwrap();
-    parse(text, place).unwrap().test(&|column| row[column])
+    parse(text, Edition::Current, place).unwrap().test(&|column| row[column], Edition::Current)
 }
 
 fn untyped() -> [Value<'static>; 8] {
@@ -19,7 +20,7 @@ fn untyped() -> [Value<'static>; 8] {
 fn a_condition_answers_as_sql_does_whether_or_not_its_cells_have_types() {
     let mut typed = untyped();
     (typed[1], typed[2]) = (Value::Float(250.0), Value::Integer(7));
-    typed[4] = Value::Time(Timestamp::not_before("2026-03-01T12:00:00Z").unwrap());
+    typed[4] = Value::Time(Timestamp::not_before("2026-03-01T12:00:00Z").unwrap().into());
     (typed[5], typed[7]) = (Value::Integer(0), Value::Integer(9_007_199_254_740_993));
     for (text, expected) in [
         ("status = 'ok' and cents > 99.5", Some(true)),
@@ -42,7 +43,10 @@ fn a_condition_answers_as_sql_does_whether_or_not_its_cells_have_types() {
             "{text}"
         );
     }
-    assert_eq!(test("status > 5", typed), Err(Mismatch { column: 0, wanted: "a number" }));
+    assert!(matches!(
+        test("status > 5", typed),
+        Err(Mismatch { column: 0, wanted: "a number", .. })
+    ));
 }
 
 #[test]
@@ -53,8 +57,30 @@ fn anything_else_is_refused_quickly_however_deep_it_is() {
         ["", "a =", "a = NULL", "a = ''", "1 = 1", "a + 1 > 2", "lower(a) = 'b'", "a LIKE 'b%'"];
     let began = std::time::Instant::now();
     for text in deep.iter().map(String::as_str).chain(wrong).chain(["a = 1; b", "a = 'b", "a b"]) {
-        assert!(parse(text, |_| 0).is_err(), "{text}");
+        assert!(parse(text, Edition::Current, |_| 0).is_err(), "{text}");
     }
     assert!(began.elapsed().as_secs() < 20);
-    assert!(parse(&("a OR ".repeat(800) + "a"), |_| 0).is_ok());
+    assert!(parse(&("a OR ".repeat(800) + "a"), Edition::Current, |_| 0).is_ok());
+}
+
+#[test]
+fn a_quoted_text_is_compared_by_value_or_refused_if_its_columns_type_would_matter() {
+    let text = |it: &'static str| Value::Text(it.as_bytes());
+    for (condition, cell, expected) in [
+        ("status = '5'", Value::Float(5.0), Some(true)),
+        ("status = '007'", Value::Integer(7), Some(true)),
+        ("status = '5'", text("50"), Some(false)),
+        ("status = '5'", text("5.0"), None),
+        ("status = '00'", text("0"), None),
+        ("status = TEXT '00'", text("0"), Some(false)),
+        ("status = 'true'", text("t"), None),
+        ("status = 'F'", text("f"), Some(false)),
+        ("status < 'm'", text("anna"), Some(true)),
+        ("status < 'm'", text("12"), None),
+        ("status < '2026-03'", text("2026-02-01"), None),
+        ("status < '2026-3-1 9:05'", text("2026-03-01 10:04:59.999999999+01"), Some(true)),
+        ("status > '9999-12-31'", text("infinity"), Some(true)),
+    ] {
+        assert_eq!(test(condition, [cell; 8]).ok().flatten(), expected, "{condition} with {cell}");
+    }
 }
