@@ -29,7 +29,7 @@ pub struct Bases {
 impl Bases {
     pub fn new(scope: &Scope) -> Self {
         Self {
-            accounts: scope.local("bases of remains"),
+            accounts: scope.local("bases of remains").with_cold_values(scope.cold_storage()),
             spans: scope.local("spans of bases"),
             storage: scope.cold_storage(),
         }

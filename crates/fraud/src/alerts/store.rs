@@ -81,7 +81,8 @@ impl Store {
     pub fn new(scope: &Scope) -> Self {
         // No bytes are counted, so `keep_bytes` does not make alerts expire.
         let retention = scope.retention("retention of alerts", Reads::Feeds);
-        let pages = |name| Pages(scope.local(name), scope.cold_storage());
+        let state = |name| scope.local(name).with_cold_values(scope.cold_storage());
+        let pages = |name| Pages(state(name), scope.cold_storage());
         let store = Self {
             alerts: pages("alerts"),
             remains: pages("remains of rings"),

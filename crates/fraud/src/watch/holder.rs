@@ -201,6 +201,10 @@ impl Holder {
                     let most = if stays { bound } else { u64::MAX };
                     let parts = places.iter().map(|&place| &all[place]);
                     remains.add(ring.id, &graph.smallest(parts, LISTED, most));
+                    // Together the pieces can be all of this worker's accounts.
+                    if remains.accounts().len() > 16 * LISTED {
+                        remains = remains.trimmed();
+                    }
                 }
                 out.push(Message::ToKeeper(id, ToKeeper::Remains(remains.trimmed())));
             }

@@ -124,6 +124,14 @@ impl ColdStore for ColdFile {
             self.0.send((piece, length)).expect("the thread lives as long as this does");
         }
     }
+
+    /// Most nodes never need these threads, so the first such read starts them.
+    fn read_ahead(&self, read: Box<dyn FnOnce() + Send>) {
+        const READERS: usize = 16;
+        static POOL: OnceLock<threads::ThreadPool> = OnceLock::new();
+        let spawn = || threads::ThreadPool::spawn("disk-cold-read", READERS, Priority::Normal);
+        POOL.get_or_init(spawn).add(read);
+    }
 }
 
 impl<F: Fn() -> u64> Mover<F> {
