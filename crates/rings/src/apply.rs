@@ -119,6 +119,7 @@ impl Phase for Apply {
         }
         let (shard, journal) = (&mut cx.shard, cx.history.journal());
         take(&mut self.hubs).into_iter().for_each(|it| shard.become_hub(it, journal, out));
+        shard.is_overfull = cx.balance.is_overfull;
         shard.apply(&take(&mut self.rows), journal, out);
         shard.hear_from_ghosts(&take(&mut self.labels), journal);
         let is_repairing = !self.defers_repairs && shard.needs_repair() && !self.repair(cx, out);

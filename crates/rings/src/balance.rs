@@ -1,7 +1,8 @@
 //! Chooses homes for new accounts, so that the workers stay about equally full. No answer depends on it.
 //!
 //! Shards tell the top's worker their sizes when those have changed much. It tells everyone which are *crowded*, when
-//! that changes. None of this is saved: after a restore every shard tells its size again.
+//! that changes. A link lies with its key even there, so a shard that goes on to be *overfull* makes hubs of its busier
+//! accounts. None of this is saved: after a restore every shard tells its size again.
 
 use crate::change::mix;
 use crate::ids::Home;
@@ -11,6 +12,12 @@ use crate::middles::Middles;
 /// A shard tells its size again when it has changed by one part in so many.
 const TOLD_TO_ONE_IN: u32 = 32;
 
+/// A shard is overfull with twice the mean, and so many times [`Limits::born`] vertices more.
+const BORN_TO_OVERFILL: u64 = 16;
+
+/// The shards that are crowded, in order, each with whether it is overfull.
+pub type Crowded = Vec<(Home, bool)>;
+
 pub struct Balance {
     me: Home,
     middles: Middles,
@@ -19,21 +26,33 @@ pub struct Balance {
     /// The shards that are not crowded, in order, and whether each worker is one of them.
     roomy: Vec<Home>,
     has_room: Vec<bool>,
+    pub is_overfull: bool,
     /// Counts the pairs of new accounts, from a start that all owners share.
     pairs: u64,
     told: u32,
     /// At the top: each worker's size, and the crowded ones that all have been told of.
     sizes: Vec<u32>,
-    crowded: Vec<Home>,
+    crowded: Crowded,
     born: u32,
 }
 
 impl Balance {
     pub fn new(me: Home, middles: Middles, limits: &Limits) -> Self {
         let (roomy, has_room, pairs, told, sizes, crowded) = Default::default();
-        let (run, born) = (1, limits.born);
-        let mut balance =
-            Self { me, middles, run, roomy, has_room, pairs, told, sizes, crowded, born };
+        let (run, born, is_overfull) = (1, limits.born, false);
+        let mut balance = Self {
+            me,
+            middles,
+            run,
+            roomy,
+            has_room,
+            is_overfull,
+            pairs,
+            told,
+            sizes,
+            crowded,
+            born,
+        };
         balance.hear_of_crowded(&[]);
         balance
     }
@@ -84,23 +103,28 @@ impl Balance {
 
     /// At the top: the crowded shards, if they are not those that it last gave. A shard is crowded from a quarter over
     /// the mean, until it is an eighth over.
-    pub fn crowded_to_tell(&mut self) -> Option<Vec<Home>> {
+    pub fn crowded_to_tell(&mut self) -> Option<Crowded> {
         let total: u64 = self.sizes.iter().copied().map(u64::from).sum();
-        let mean = total / self.middles.shards().len() as u64;
-        let is_crowded = |it: &Home| {
-            let over = if self.crowded.binary_search(it).is_ok() { mean / 8 } else { mean / 4 };
-            let size = self.sizes.get(usize::from(*it));
-            size.is_some_and(|&size| u64::from(size) > mean + over + u64::from(self.born))
+        let (mean, born) = (total / self.middles.shards().len() as u64, u64::from(self.born));
+        let if_crowded = |shard: Home| {
+            let over = if find(&self.crowded, shard).is_some() { mean / 8 } else { mean / 4 };
+            let size = u64::from(*self.sizes.get(usize::from(shard))?);
+            (size > mean + over + born)
+                .then_some((shard, size > 2 * mean + BORN_TO_OVERFILL * born))
         };
-        let crowded = Vec::from_iter(self.middles.shards().filter(is_crowded));
+        let crowded = Vec::from_iter(self.middles.shards().filter_map(if_crowded));
         (crowded != self.crowded).then_some(crowded).inspect(|it| self.crowded = it.clone())
     }
 
-    /// They must be in order.
-    pub fn hear_of_crowded(&mut self, crowded: &[Home]) {
-        self.roomy =
-            self.middles.shards().filter(|it| crowded.binary_search(it).is_err()).collect();
+    pub fn hear_of_crowded(&mut self, crowded: &[(Home, bool)]) {
+        self.is_overfull = find(crowded, self.me) == Some(true);
+        self.roomy = self.middles.shards().filter(|&it| find(crowded, it).is_none()).collect();
         self.has_room = vec![false; self.middles.workers as usize];
         self.roomy.iter().for_each(|&it| self.has_room[usize::from(it)] = true);
     }
+}
+
+/// Whether a shard is overfull, if it is crowded.
+fn find(crowded: &[(Home, bool)], shard: Home) -> Option<bool> {
+    crowded.binary_search_by_key(&shard, |it| it.0).ok().map(|at| crowded[at].1)
 }

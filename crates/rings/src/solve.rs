@@ -11,6 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{Router, WorkerId, varint};
 
 use crate::apply::REPAIRED_A_MESSAGE;
+use crate::balance::Crowded;
 use crate::ids::{Home, Label, Port, TOP, worker};
 use crate::map::Map;
 use crate::middle::Out;
@@ -50,7 +51,7 @@ enum Contents {
     End,
     /// See [`crate::balance`].
     Size(u32),
-    Crowded(Vec<Home>),
+    Crowded(Crowded),
 }
 
 impl Routed for Parcel {

@@ -148,6 +148,18 @@ fn a_ring_that_keeps_growing_does_not_stay_on_one_worker() {
 }
 
 #[test]
+fn a_tree_that_grows_under_many_parents_does_not_fill_one_worker() {
+    let mut job = Audited::new(Limits { born: 16, ..without_loads() }, 2, 12, 0);
+    job.epoch((0..2000).map(|it| ((2 * it, 2 * it + 1), 1)));
+    job.epoch((0..100).map(|it| ((0, 10_000 + it), 1)));
+    for epoch in 0..30 {
+        job.epoch((0..2000).map(|it| ((10_000 + it % 100, 20_000 + 2000 * epoch + it), 1)));
+    }
+    let sizes = Vec::from_iter(job.epoch([]).iter().map(|it| it.vertices));
+    assert!(sizes.iter().all(|&it| it < 15_000), "{sizes:?}");
+}
+
+#[test]
 fn a_load_leaves_few_open_trees_in_any_epoch_though_it_comes_in_two_halves() {
     for (seed, empty_epochs) in (0..6).zip([0, 2].repeat(3)) {
         let mut job = Audited::new(Limits::default(), 1, 4, seed);

@@ -14,6 +14,8 @@ use crate::top::{FromTop, ToTop};
 
 /// An account with so many times [`Limits::hub`] links is a hub even if its neighbours are all at its home.
 const HUB_AMONG_NEIGHBOURS: u32 = 16;
+/// On an overfull shard, so is one with that divided by so many.
+const HUB_OF_THE_OVERFULL: u32 = 16;
 
 impl Shard<'_> {
     /// Applies rows whose key has its home here.
@@ -142,7 +144,7 @@ impl Shard<'_> {
     fn consider_hub(&mut self, slot: Slot, witness: &mut impl Witness, out: &mut Vec<Message>) {
         let (graph, least) = (self.forest.graph(), self.saved.limits.hub);
         let (vertex, degree) = (graph.at(slot), graph.at(slot).degree());
-        if degree < least
+        if degree < if self.is_overfull { least / HUB_OF_THE_OVERFULL } else { least }
             || !degree.is_power_of_two()
             || vertex.home().is_some()
             || vertex.is(Vertex::HUB)
@@ -151,7 +153,10 @@ impl Shard<'_> {
         }
         let ghosts = graph.neighbours(slot).map(|it| graph.at(it)).filter(|it| it.home().is_some());
         let others = ghosts.filter(|it| self.hubs.home(it.id).is_none()).count() as u64;
-        if degree / HUB_AMONG_NEIGHBOURS >= least || 4 * others >= 3 * u64::from(least) {
+        if self.is_overfull
+            || degree / HUB_AMONG_NEIGHBOURS >= least
+            || 4 * others >= 3 * u64::from(least)
+        {
             let account = vertex.id;
             self.announce_hub(account, Some(self.saved.me), out);
             self.become_hub(account, witness, out);

@@ -58,6 +58,8 @@ pub struct Shard<'a> {
     pub forest: Forest<'a>,
     pub directory: Directory<'a>,
     pub hubs: Hubs<'a>,
+    /// See [`crate::balance`].
+    pub is_overfull: bool,
     ghosts: GhostLabels<'a>,
     verdicts: Verdicts<'a>,
     derived: MappedMutexGuard<'a, Derived>,
@@ -127,7 +129,16 @@ impl SavedShard {
             })
         });
         let (directory, hubs) = (self.directory.lock(), self.hubs.lock());
-        Shard { saved: self, forest, directory, hubs, ghosts, verdicts, derived }
+        Shard {
+            saved: self,
+            forest,
+            directory,
+            hubs,
+            is_overfull: false,
+            ghosts,
+            verdicts,
+            derived,
+        }
     }
 }
 
