@@ -2,8 +2,8 @@
 
 **Fixed.** Only builds with debug assertions had it. A review of the design found it by reading.
 
-**Cause.** `STARTS_TOLD_APART` was smaller in such a build, and it decides how a tenure is stored. So a test that gave it a
-release's checkpoint would have read live ids as having ended.
+**Cause.** `STARTS_TOLD_APART` was smaller in such a build, and it decides how a tenure is stored. So a test that gave
+it a release's checkpoint would have read live ids as having ended.
 
 **Fix.** It has its released value in every build.
 

@@ -2,8 +2,8 @@
 
 **Fixed.** Release 0.6 had it. A review of the design found it by reading, and no run had shown it.
 
-**Cause.** `Engine::reserve` ran the job's closure outside the guard that makes a panic the job's failure. So a panic there
-aborted the process. With [checks for overflow](../overflow-checks.md), any difference below zero would be one.
+**Cause.** `Engine::reserve` ran the job's closure outside the guard that makes a panic the job's failure. So a panic
+there aborted the process. With [checks for overflow](../overflow-checks.md), any difference below zero would be one.
 
 **Fix.** The closure runs under the same guard as an operator. The job fails, and that engine's reserve is unknown from
 then on.

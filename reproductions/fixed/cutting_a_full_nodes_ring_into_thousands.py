@@ -3,12 +3,12 @@
 """A few thousand acknowledged rows give every account of a full node another ring. It must stay within its memory.
 
 One node of 1 GiB takes a tree of referrals, in which each account has brought two more, until its memory refuses a
-batch. One account is flagged. Then one batch removes the 12,000 oldest links, which are 0.3% of them. A node that passes
-its budget is killed, as its cgroup would do. The node is then started again, and replays the batch.
+batch. One account is flagged. Then one batch removes the 12,000 oldest links, which are 0.3% of them. A node that
+passes its budget is killed, as its cgroup would do. The node is then started again, and replays the batch.
 
-With --control the batch removes the newest links. --path cuts a chain at random, --ignored ignores the oldest accounts,
-and --lapse lets the oldest links lapse. --wide gives ids of 64 bits. With --three there are three nodes of 768 MiB, of
-which one has died before the batch.
+With --control the batch removes the newest links. --path cuts a chain at random, --ignored ignores the oldest
+accounts, and --lapse lets the oldest links lapse. --wide gives ids of 64 bits. With --three there are three nodes of
+768 MiB, of which one has died before the batch.
 """
 
 import argparse
@@ -72,6 +72,6 @@ with Budgeted(NODES, BUDGET_MIB, "--workers", workers, kills=True, threads=4 // 
     goes_on = goes_on and cluster.close(later) is not None and cluster.close(later) is not None
     verdict(
         goes_on and not cluster.killed and cluster.peak() <= BUDGET_MIB,
-        f"{links} links took {before} MiB; the peak was {peak} MiB, and {cluster.peak()} with the replay; nodes were killed "
-        f"{len(cluster.killed)} times for passing {BUDGET_MIB} MiB; the cluster {'goes on' if goes_on else 'has stopped'}",
+        f"{links} links took {before} MiB; the peak was {peak}, and {cluster.peak()} with the replay; "
+        f"{len(cluster.killed)} kills for passing {BUDGET_MIB} MiB; it {'goes on' if goes_on else 'has stopped'}",
     )

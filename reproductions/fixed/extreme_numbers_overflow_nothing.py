@@ -2,8 +2,8 @@
 # Runs only when named.
 """Gives every number of every route, and of every input, the extremes of its type, one at a time.
 
-A release checks for overflow, so a sum that a client can make overflow would end the node or halt the job. Each request
-may be refused, but nothing may panic, and the node must go on announcing.
+A release checks for overflow, so a sum that a client can make overflow would end the node or halt the job. Each
+request may be refused, but nothing may panic, and the node must go on announcing.
 """
 
 import itertools
@@ -30,7 +30,16 @@ FORMS = {
     "producer": ["session~{}~x~y"],
     "Last-Event-ID": ["{}", "{}:0000000000000000"],
 }
-USUAL = {"id": "1", "epoch": "1", "from": "1", "to": "2", "input": "links", "producer": "p", "name": "links", "bytes": "9"}
+USUAL = {
+    "id": "1",
+    "epoch": "1",
+    "from": "1",
+    "to": "2",
+    "input": "links",
+    "producer": "p",
+    "name": "links",
+    "bytes": "9",
+}
 # These would reach outside the node, or change what the cluster is.
 LEFT_OUT = ("/v1/backups", "/v1/build", "/v1/formation", "/v1/nodes")
 sequence, panics = itertools.count(1000), {}
@@ -46,7 +55,9 @@ def send(cluster: Cluster, method: str, path: str, body: str | None = None, head
     connection.close()
     if "panicked" in logs_in(cluster.folder):
         time.sleep(0.3)
-        panics.setdefault(re.findall(r"panicked at (.*\n.*)", logs_in(cluster.folder))[0], (method, path, body, headers))
+        panics.setdefault(
+            re.findall(r"panicked at (.*\n.*)", logs_in(cluster.folder))[0], (method, path, body, headers)
+        )
         cluster.kill(0)
         (cluster.folder / "0.log").unlink()
         cluster.start(0)
@@ -80,7 +91,11 @@ def requests(path: str, route: dict, schemas: dict) -> Iterator[tuple[str, str |
     cases = [(it["name"], extreme, 1) for it in parameters for extreme in extremes(it["name"], it["schema"])]
     for name, extreme, number in cases + [("", "", it) for it in NUMBERS if schema]:
         values = {"sequence": str(next(sequence))} | USUAL | {name: extreme}
-        wanted = [it for it in parameters if it["name"] == name or it.get("required") or it["name"] == "epoch" and name == "after"]
+        wanted = [
+            it
+            for it in parameters
+            if it["name"] == name or it.get("required") or it["name"] == "epoch" and name == "after"
+        ]
         query = "&".join(f"{it['name']}={quote(values.get(it['name'], '1'))}" for it in wanted if it["in"] == "query")
         headers = {it["name"]: extreme for it in wanted if it["in"] == "header"}
         headers["Content-Type"] = "application/json" if schema else "text/csv"

@@ -492,11 +492,6 @@ impl Engine {
         all
     }
 
-    /// Whether the job says what [memory](crate::Scope::reserve_memory) it will need.
-    pub fn reserves_memory(&self) -> bool {
-        self.slots.iter().any(|slot| !slot.exports.reservers.is_empty())
-    }
-
     /// Whether the job is [ready](crate::Scope::answer_only_once) for questions, on all of this rank's workers.
     pub fn is_ready_for_questions(&self) -> bool {
         let is_ready = |Slot { exports, .. }: &Slot| {
