@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 use std::mem::take;
 
 use crate::change::Change;
-use crate::ids::{Label, Slot};
+use crate::ids::{Label, Port, Slot};
 use crate::loading::Loading;
 use crate::message::{Message, Row};
 use crate::phase::{Context, Phase};
@@ -38,7 +38,7 @@ pub struct Apply {
     /// What waits for the shard: new hubs, rows, and ghosts' labels.
     hubs: Vec<u64>,
     rows: Vec<Row>,
-    labels: Vec<(u64, Label, u32)>,
+    labels: Vec<(u64, Label, Port)>,
 }
 
 impl Apply {
@@ -119,6 +119,7 @@ impl Phase for Apply {
         }
         let (shard, journal) = (&mut cx.shard, cx.history.journal());
         take(&mut self.hubs).into_iter().for_each(|it| shard.become_hub(it, journal, out));
+        shard.is_overfull = cx.balance.is_overfull;
         shard.apply(&take(&mut self.rows), journal, out);
         shard.hear_from_ghosts(&take(&mut self.labels), journal);
         let is_repairing = !self.defers_repairs && shard.needs_repair() && !self.repair(cx, out);
