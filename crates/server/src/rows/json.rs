@@ -58,8 +58,9 @@ struct Field {
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Null,
-    /// A string, a truth value or a whole number.
+    /// A string or a truth value.
     Text,
+    Whole,
     /// A string that is no Unicode.
     Broken,
     Float,
@@ -180,6 +181,18 @@ impl JsonRow {
         if let Place::At(at) = self.places[wanted] { self.value_at(at) } else { Value::Null }
     }
 
+    /// The same, but a whole number is no text.
+    #[inline]
+    pub(super) fn typed_value(&self, wanted: usize) -> Value<'_> {
+        let number = |at: usize| self.values[self.fields[at].value.clone()].parse().ok();
+        match self.places[wanted] {
+            Place::At(at) if self.fields[at].kind == Kind::Whole => {
+                number(at).map_or(self.value_at(at), Value::Integer)
+            }
+            _ => self.value(wanted),
+        }
+    }
+
     /// Its plain fields, wanted or not, with their names.
     pub fn fields(&self) -> impl Iterator<Item = (&str, Value<'_>)> {
         let plain = (0..self.fields.len()).filter(|&at| self.fields[at].kind.is_plain());
@@ -213,7 +226,7 @@ impl JsonRow {
         let text = &self.values[self.fields[at].value.clone()];
         match self.fields[at].kind {
             Kind::Null | Kind::Object | Kind::List | Kind::EmptyList => Value::Null,
-            Kind::Text | Kind::Broken => Value::Text(text.as_bytes()),
+            Kind::Text | Kind::Whole | Kind::Broken => Value::Text(text.as_bytes()),
             Kind::Float => text.parse().map_or(Value::Null, Value::Float),
         }
     }
@@ -262,11 +275,13 @@ impl Object<'_> {
                 Kind::Text
             }
             [b'"', ..] => Kind::Broken,
-            number => {
+            word => {
                 values.push_str(json);
-                let is_float =
-                    matches!(number[0], b'-' | b'0'..=b'9') && json.contains(['.', 'e', 'E']);
-                if is_float { Kind::Float } else { Kind::Text }
+                match word {
+                    b"true" | b"false" => Kind::Text,
+                    _ if word.iter().any(|it| matches!(it, b'.' | b'e' | b'E')) => Kind::Float,
+                    _ => Kind::Whole,
+                }
             }
         };
         *is_whole &= kind != Kind::Broken;
@@ -289,11 +304,17 @@ impl Object<'_> {
 }
 
 /// Adds the text of a `string` of JSON. If that has half of a character, it keeps its escapes, and this returns false.
+#[inline]
 fn push_string(text: &mut String, string: &str) -> bool {
     let inner = &string[1..string.len() - 1];
-    let decoded = inner.contains('\\').then(|| serde_json::from_str::<String>(string).ok());
-    text.push_str(decoded.as_ref().and_then(Option::as_deref).unwrap_or(inner));
-    decoded != Some(None)
+    // With no early exit, the search runs on many bytes at once.
+    if !inner.bytes().fold(false, |any, it| any | (it == b'\\')) {
+        text.push_str(inner);
+        return true;
+    }
+    let decoded = serde_json::from_str::<String>(string);
+    text.push_str(decoded.as_deref().unwrap_or(inner));
+    decoded.is_ok()
 }
 
 impl<'de> DeserializeSeed<'de> for Object<'_> {

@@ -14,7 +14,7 @@ use super::malformed::Malformed;
 use super::mapping::{Id, Mapping, SIGHTING};
 use super::meaning::{Vouched, is_databases_null, is_missing};
 use super::quoting::shell_word;
-use super::sql::{Condition, Mismatch};
+use super::sql::{Cells, Condition, Mismatch};
 use super::value::Value;
 
 /// The state of one run of events.
@@ -23,7 +23,8 @@ pub struct Mapper<'a> {
     vouched: &'a Vouched,
     on_doubt: OnDoubt,
     /// Whether a text may be a null that its format has no other way to write.
-    is_untyped: bool,
+    is_csv: bool,
+    cells: Cells,
     /// The present event's ids, end to end, and where each lies unless it is missing or bad.
     text: Vec<u8>,
     spans: Vec<Option<Range<usize>>>,
@@ -55,7 +56,13 @@ impl<'a> Mapper<'a> {
             mapping,
             vouched,
             on_doubt: if mapping.skips_bad_ids() { OnDoubt::Skip } else { OnDoubt::Refuse },
-            is_untyped: false,
+            is_csv: false,
+            // Even a typed table gives its decimals as text.
+            cells: if mapping.edition == Edition::First {
+                Cells::OfFirstEdition
+            } else {
+                Cells::Untyped
+            },
             text,
             spans,
             counts,
@@ -86,7 +93,7 @@ impl<'a> Mapper<'a> {
     /// For the cells of CSV.
     #[must_use]
     pub fn of_csv(self) -> Self {
-        Self { is_untyped: true, ..self }
+        Self { is_csv: true, ..self }
     }
 
     /// Shows `each` sighting of an `event`, as a row of [`SIGHTING`]. The event is a function from a place among
@@ -112,7 +119,15 @@ impl<'a> Mapper<'a> {
         if self.on_doubt == OnDoubt::Feed && self.remarks.mark.is_none() {
             self.remarks.mark = row.mark(self.vouched).map(str::to_owned);
         }
-        let event = |field| given(field).unwrap_or_else(|| row.value(field));
+        if self.cells == Cells::Untyped {
+            self.cells = Cells::WithNumbers;
+        }
+        let (mapping, has_numbers) = (self.mapping, self.cells == Cells::WithNumbers);
+        let event = |field: usize| match given(field) {
+            Some(value) => value,
+            None if has_numbers && mapping.uses[field].is_tested => row.typed_value(field),
+            None => row.value(field),
+        };
         let taken = self.apply(event, |field| row.flaw(field), judge, each);
         for (field, known) in self.remarks.presence.iter_mut().enumerate() {
             let is_needed = matches!(taken, Ok(true)) || self.mapping.uses[field].is_tested;
@@ -227,7 +242,7 @@ impl<'a> Mapper<'a> {
             matches!(cell(field), value @ Value::Text(text)
                 if is_databases_null(text) && !self.vouched.has_id(text) && !condition.names(field, value))
         };
-        if self.is_untyped
+        if self.is_csv
             && let Some(field) = mapping.tested().find(|&it| may_be_null(it))
             && let Value::Text(text) = cell(field)
         {
@@ -268,7 +283,7 @@ impl<'a> Mapper<'a> {
         let (mapping, mut nulls) = (self.mapping, Vec::new());
         loop {
             let row = |field| if nulls.contains(&field) { Value::Null } else { cell(field) };
-            let Mismatch { column, wanted, advice } = match condition.test(&row, mapping.edition) {
+            let Mismatch { column, wanted, advice } = match condition.test(&row, self.cells) {
                 Ok(verdict) => return Ok(verdict == Some(true)),
                 Err(mismatch) => mismatch,
             };
@@ -372,6 +387,9 @@ mod tests {
             (None, r#""d": "a""#, Some(0), Some(0)),
             (Some("n = 0"), r#""d.id": "a", "n": 0"#, Some(0), Some(1)),
             (Some("n >= '500'"), r#""d.id": "a", "n": 99"#, Some(1), None),
+            (Some("zip <> '00000'"), r#""d.id": "a", "zip": "0""#, Some(1), Some(1)),
+            (Some("zip = '007'"), r#""d.id": "a", "zip": 7"#, Some(0), Some(1)),
+            (Some("coupon <> '10OFF'"), r#""d.id": "a", "coupon": "2026-03-01""#, Some(1), Some(1)),
             (Some("n = '5'"), r#""d.id": "a", "n": 5.0"#, None, Some(1)),
             (
                 Some("t < '2026-03-01 12:00'"),

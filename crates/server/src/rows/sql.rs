@@ -10,6 +10,6 @@ mod parse;
 mod tests;
 mod tree;
 
-pub use self::evaluate::Mismatch;
+pub use self::evaluate::{Cells, Mismatch};
 pub use self::parse::parse;
 pub use self::tree::Condition;

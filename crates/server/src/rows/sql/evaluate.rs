@@ -4,7 +4,6 @@ use std::cmp::Ordering;
 
 use super::first;
 use super::tree::{Condition, Number, Operand};
-use crate::rows::edition::Edition;
 use crate::rows::moment::Moment;
 use crate::rows::value::Value;
 
@@ -23,21 +22,32 @@ pub struct Mismatch {
     pub advice: &'static str,
 }
 
+/// What a cell of text may be.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cells {
+    /// Anything, as in CSV.
+    Untyped,
+    /// A time or a truth value, but no number, as in JSON.
+    WithNumbers,
+    /// Whatever [the first edition](crate::rows::Edition::First) took it for.
+    OfFirstEdition,
+}
+
 impl Condition {
     /// `None` is SQL's unknown, which a null gives.
     pub fn test<'a>(
         &self,
         row: &impl Fn(usize) -> Value<'a>,
-        edition: Edition,
+        cells: Cells,
     ) -> Result<Option<bool>, Mismatch> {
         Ok(match self {
-            Self::All(terms) => until(false, terms, row, edition)?,
-            Self::Any(terms) => until(true, terms, row, edition)?,
-            Self::Not(term) => term.test(row, edition)?.map(|it| !it),
+            Self::All(terms) => until(false, terms, row, cells)?,
+            Self::Any(terms) => until(true, terms, row, cells)?,
+            Self::Not(term) => term.test(row, cells)?.map(|it| !it),
             Self::IsNull(column) => Some(matches!(row(*column), Value::Null)),
-            Self::IsTrue(term) => Some(term.test(row, edition)? == Some(true)),
+            Self::IsTrue(term) => Some(term.test(row, cells)? == Some(true)),
             Self::Compare(column, passes, operand) => {
-                compare(*column, orders(*passes), operand, row, edition)?.map(passes)
+                compare(*column, orders(*passes), operand, row, cells)?.map(passes)
             }
         })
     }
@@ -51,7 +61,7 @@ impl Condition {
             Self::Compare(own, _, Operand::Bool(_)) => *own == column && value.truth().is_some(),
             Self::Compare(own, _, operand) => {
                 *own == column
-                    && compare(column, false, operand, &|_| value, Edition::Current)
+                    && compare(column, false, operand, &|_| value, Cells::Untyped)
                         == Ok(Some(Ordering::Equal))
             }
         }
@@ -68,11 +78,11 @@ fn until<'a>(
     decisive: bool,
     terms: &[Condition],
     row: &impl Fn(usize) -> Value<'a>,
-    edition: Edition,
+    cells: Cells,
 ) -> Result<Option<bool>, Mismatch> {
     let mut answer = Some(!decisive);
     for term in terms {
-        match term.test(row, edition)? {
+        match term.test(row, cells)? {
             Some(it) if it == decisive => return Ok(Some(it)),
             Some(_) => {}
             None => answer = None,
@@ -86,9 +96,9 @@ fn compare<'a>(
     orders: bool,
     operand: &Operand,
     row: &impl Fn(usize) -> Value<'a>,
-    edition: Edition,
+    cells: Cells,
 ) -> Result<Option<Ordering>, Mismatch> {
-    let (cell, is_first) = (row(column), edition == Edition::First);
+    let (cell, is_first) = (row(column), cells == Cells::OfFirstEdition);
     let (order, wanted) = match operand {
         _ if matches!(cell, Value::Null) => return Ok(None),
         Operand::Bool(it) => (cell.truth().map(|cell| cell.cmp(it)), "true or false"),
@@ -100,7 +110,9 @@ fn compare<'a>(
         Operand::Text(it) => (cell.compare_as_text(Value::Text(it.as_bytes())), "text"),
         Operand::Quoted(text, number) => {
             let mismatch = Mismatch { column, wanted: "plain text", advice: IF_TEXT };
-            return with_quoted(cell, orders, text.as_bytes(), *number).map(Some).ok_or(mismatch);
+            return with_quoted((cell, cells), orders, text.as_bytes(), *number)
+                .map(Some)
+                .ok_or(mismatch);
         }
         Operand::Column(other) => match row(*other) {
             Value::Null => return Ok(None),
@@ -115,19 +127,32 @@ fn compare<'a>(
 
 /// SQL reads a quoted text as its column's type, which CSV does not say. So this fails if that type would matter.
 #[inline]
-fn with_quoted(cell: Value, orders: bool, text: &[u8], number: Option<Number>) -> Option<Ordering> {
+fn with_quoted(
+    (cell, cells): (Value, Cells),
+    orders: bool,
+    text: &[u8],
+    number: Option<Number>,
+) -> Option<Ordering> {
     let by_value = || Number::of_cell(cell)?.compare(number?);
-    let quoted = Value::Text(text);
+    let (quoted, is_untyped) = (Value::Text(text), cells == Cells::Untyped);
     match cell {
+        Value::Text(own) if orders && !is_untyped => time(cell).is_none().then(|| own.cmp(text)),
         _ if orders => cell.compare_as_text(quoted).filter(|_| !has_type(cell)),
         Value::Text(own) if own == text => Some(Ordering::Equal),
         Value::Text(own) => {
             // A single letter or digit is as likely to be a code.
-            let is_same_truth = own.len().max(text.len()) > 1
-                && quoted.truth().is_some_and(|it| cell.truth() == Some(it));
-            let is_in_doubt = is_same_truth
-                || number.is_some() && by_value() == Some(Ordering::Equal)
-                || text[0].is_ascii_digit() && time(cell).is_some();
+            let may_be_truth =
+                matches!(own, b"true" | b"false") || is_untyped && own.len().max(text.len()) > 1;
+            let has_year = || {
+                text.windows(4).any(|it| {
+                    matches!(it, [b'1', b'9', ..] | [b'2', b'0', ..])
+                        && it.iter().all(u8::is_ascii_digit)
+                })
+            };
+            let is_in_doubt = may_be_truth
+                && quoted.truth().is_some_and(|it| cell.truth() == Some(it))
+                || is_untyped && number.is_some() && by_value() == Some(Ordering::Equal)
+                || text.len() > 5 && has_year() && time(cell).is_some();
             (!is_in_doubt).then(|| own.cmp(text))
         }
         _ if number.is_some() => by_value(),

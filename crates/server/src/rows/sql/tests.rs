@@ -8,7 +8,7 @@ const NAMES: [&str; 8] = ["status", "cents", "from", "device.id", "ts", "is_test
 
 fn test(text: &str, row: [Value; 8]) -> Result<Option<bool>, Mismatch> {
     let place = |name: &str| NAMES.iter().position(|it| *it == name).unwrap();
-    parse(text, Edition::Current, place).unwrap().test(&|column| row[column], Edition::Current)
+    parse(text, Edition::Current, place).unwrap().test(&|column| row[column], Cells::Untyped)
 }
 
 fn untyped() -> [Value<'static>; 8] {
