@@ -158,6 +158,8 @@ def test_advice_is_one_word_for_a_shell_and_has_no_escapes(node: Loader) -> None
         assert b"\x1b" not in said + dry.stdout + dry.stderr
         [advice] = re.findall(f"`{option} (.*?)`", said.decode())
         assert subprocess.check_output(["bash", "-c", f"printf %s {advice}"], text=True) == word
+    node.write("a", lines({"account": f"{text}:7"}))
+    assert b"\x1b" not in node.run("load", "a", "--input", "flags").stderr
 
 
 def test_a_field_is_judged_on_whichever_line_it_first_appears(node: Loader) -> None:
@@ -274,6 +276,11 @@ def test_rows_that_are_used_up_are_an_error_and_replace_nothing(node: Loader) ->
         assert node.client.count_events(reader, events)["events"] == 1
         with pytest.raises(ValueError, match="used up"):
             node.client.send(reader, events=events)
+    half_read = iter([{"c": 3, "d": "a"}, "no event", {"c": 4, "d": "a"}])
+    with pytest.raises(tidewater.Refused, match="must be a dict"):
+        node.client.count_events(half_read, events)
+    with pytest.raises(ValueError, match="broke off"):
+        node.client.send(half_read, events=events)
     assert customers(node, "rings") == [1, 2]
 
 

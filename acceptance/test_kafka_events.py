@@ -109,6 +109,18 @@ def test_the_first_events_must_be_sound_and_then_no_payer_can_stop_it(start_clus
     assert not [it for it in pairs(cluster) if "customer:3" in it]
 
 
+def test_an_id_that_is_its_columns_default_loses_only_its_own_link(start_cluster, topic):
+    cluster, words = start_cluster(more_flags=TEXT, nodes=1), ("--link", "customer:who=card:card,device:phone")
+    schema = {"fields": [{"field": "card", "type": "string", "optional": True, "default": "c0"}]}
+    events = [{"schema": schema, "payload": {"who": it, "card": f"c{it}", "phone": "d"}} for it in (1, 0)]
+    topic.write(as_json(events[0]), partition=0)
+    topic.connect(cluster, *words)
+    (tally := Tally(cluster)).reaches(2)
+    topic.write(as_json(events[1]), partition=0)
+    tally.reaches(3)
+    assert pairs(cluster) == [("card:c1", "customer:1"), ("customer:0", "device:d"), ("customer:1", "device:d")]
+
+
 def test_a_round_that_was_written_down_keeps_its_mapping_and_an_envelope_gives_its_times(start_cluster, topic):
     cluster = start_cluster(more_flags=TEXT)
     schema = {"fields": [{"field": "ts", "type": "int64", "name": "org.apache.kafka.connect.data.Timestamp"}]}

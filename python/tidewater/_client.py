@@ -208,9 +208,8 @@ class Client:
         self, rows: Rows, events: Events, *, ignore: Collection[str] = (), allow_ids: Collection[str] = ()
     ) -> dict[str, Any] | None:
         """A dry run of `send`: it raises the same `Refused`, or returns the same `counts`, and applies nothing."""
-        content = encode_events(rows, events, _listed(ignore), _listed(allow_ids))
-        if not content.has_rows and not _sources.may_repeat(rows):
-            raise ValueError(_sources.USED_UP)
+        with _sources.dry_run(rows) as reading:
+            content = reading.finish(encode_events(rows, events, _listed(ignore), _listed(allow_ids)))
         return _pieces.check(self._nodes, "sightings", content.pieces or [content])
 
     def _session(self, input: str) -> Session:

@@ -9,7 +9,7 @@ import threading
 import weakref
 from collections import deque
 from collections.abc import Iterator, MappingView, Set, Sized
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 from ._rows import Content
@@ -18,7 +18,7 @@ from ._rows import Content
 MOST_REMEMBERED = 4096
 
 
-USED_UP = "this iterator has no rows, so it may be used up; give a new one, or a list"
+_USED_UP = "this iterator has no rows, so it may be used up; give a new one, or a list"
 _AFTER_A_FAILURE = (
     "an earlier call, which failed, took rows from an iterator, and this one may hold only what is left of those; send "
     "a list, or if no row is left out, call `tidewater.discard_unsent()` first"
@@ -46,13 +46,13 @@ class Reading:
         if self.may_repeat:
             return content
         if content.has_rows:
-            self.unsent, self.digest = content, hash(content)
+            self.unsent, self.digest = content, _digest(content)
         self.is_finished = True
         failed = _thread.unsaved
         if not (content.has_rows or self.is_carried or self.unsent):
             if failed is self and self.digest is None:
                 _thread.unsaved = None
-            raise ValueError(USED_UP)
+            raise ValueError(_USED_UP)
         if failed is not self and not self.is_carried:
             if failed and failed.digest != self.digest:
                 raise ValueError(_AFTER_A_FAILURE)
@@ -119,8 +119,28 @@ def let_rows_go(rows: object) -> None:
 def forget(rows: object, content: Content) -> None:
     """The rows are saved, as this `content`."""
     reading, failed = _readings.pop(id(rows), None), _thread.unsaved
-    if failed and (failed is reading or failed.digest == hash(content)):
+    if failed and (failed is reading or failed.digest == _digest(content)):
         _thread.unsaved = None
+
+
+@contextmanager
+def dry_run(rows: object) -> Iterator[Reading]:
+    """A call that reads `rows` and saves nothing. If it breaks off, what it leaves of them must not pass for all."""
+    failed = _thread.unsaved
+    # It can lose nothing, so it may read what a failed call has left.
+    _thread.unsaved = None
+    try:
+        reading = begin(rows, "", False)
+        yield reading
+        _readings.pop(id(rows), None)
+        _thread.unsaved = None
+    finally:
+        _thread.unsaved = failed or _thread.unsaved
+
+
+def _digest(content: Content) -> int:
+    """The same rows may be sent again with another option."""
+    return hash((content.body, *(it.body for it in content.pieces)))
 
 
 def _remember(rows: object, input: str) -> Reading:

@@ -233,7 +233,7 @@ impl<'a> Feed<'a> {
         if let Some(why) = &tally.remarks.first_doubt {
             ensure!(
                 part.vetted || self.source.overrides.skip_bad_ids && tally.remarks.marked == 0,
-                "one of the first {} events of `{}` is in doubt: {why}",
+                "one of the first {} events of `{}` is in doubt: {why}; to go on without any bad ids, give --skip-bad-ids",
                 tally.counts.events,
                 self.topic()
             );

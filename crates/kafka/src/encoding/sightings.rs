@@ -2,13 +2,16 @@
 
 use anyhow::{Result, bail, ensure};
 use tidewater::Tally;
-use tidewater::rows::{JsonRow, Mapper, Mapping, Value, Vouched};
+use tidewater::rows::{Edition, JsonRow, Mapper, Mapping, Value, Vouched};
 
 use super::connect::Types;
 use super::row::refuse_default;
 use crate::faults::{LeftOut, Unreadable};
 use crate::input::{Fields, Rows};
 use crate::mapping::Hints;
+
+const DEFAULT: &str = "is its column's default, which Connect also writes for a null (have the converter keep nulls, and \
+                       give --nulls-kept)";
 
 pub struct Sightings<'a> {
     names: &'a [String],
@@ -42,10 +45,15 @@ impl<'a> Sightings<'a> {
             let (name, value) = (name.rsplit('.').next().unwrap_or(name), event.value(field));
             ensure!(!types.is_binary(name), Unreadable("an event with bytes for a field"));
             let text = if let Value::Text(text) = value { str::from_utf8(text)? } else { "" };
-            if !text.is_empty() {
-                refuse_default(types, hints, name, text)?;
-            }
+            let verdict =
+                if text.is_empty() { Ok(()) } else { refuse_default(types, hints, name, text) };
             times.push(types.time(field, text));
+            match vouched.edition {
+                Edition::First => verdict?,
+                // A payer may send that id too.
+                Edition::Current if verdict.is_err() => event.spoil(field, DEFAULT),
+                Edition::Current => {}
+            }
         }
         let time = |field: usize| Some(Value::Text(times.get(field)?.as_ref()?.as_bytes()));
         let mut sightings = Vec::new();

@@ -153,10 +153,15 @@ impl JsonRow {
         }
     }
 
-    /// Fails if a wanted field has a [flaw](Self::flaw).
+    /// Fails if a wanted field has no value, though it is no null.
     pub fn refuse_flaws(&self) -> Result<(), Malformed> {
         let flawed = (0..self.wanted.len()).find_map(|it| Some((&self.wanted[it], self.flaw(it)?)));
         flawed.map_or(Ok(()), |(name, why)| Err(Malformed::new(format!("`{name}` {why}"))))
+    }
+
+    /// Gives that wanted field no value, for this reason.
+    pub fn spoil(&mut self, wanted: usize, why: &'static str) {
+        self.places[wanted] = Place::Flawed(why);
     }
 
     /// Why that wanted field has no value, though it is no null.

@@ -2,6 +2,8 @@
 
 use std::{fmt, io};
 
+use super::quoting::visible;
+
 /// What is wrong with a body, and where.
 #[derive(Debug)]
 pub struct Malformed {
@@ -57,6 +59,6 @@ impl fmt::Display for Malformed {
         let column = self.column.map(|column| format!("column `{column}`"));
         let place: Vec<String> = [row, line, column].into_iter().flatten().collect();
         let colon = if place.is_empty() { "" } else { ": " };
-        write!(f, "{}{colon}{}", place.join(", "), self.why)
+        write!(f, "{}{colon}{}", place.join(", "), visible(&self.why))
     }
 }

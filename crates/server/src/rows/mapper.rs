@@ -205,10 +205,11 @@ impl<'a> Mapper<'a> {
 
     #[cold]
     fn skip(&mut self, place: usize, mut why: Malformed) -> Result<(), Malformed> {
-        if !why.is_doubt() && self.mapping.edition != Edition::First {
+        let may_skip = matches!(self.on_doubt, OnDoubt::Skip | OnDoubt::Feed);
+        if !may_skip && !why.is_doubt() && self.mapping.edition != Edition::First {
             why.why += "; to go on without such ids, give `--skip-bad-ids` (`skip_bad_ids` over HTTP and in Python)";
         }
-        self.let_pass(why, matches!(self.on_doubt, OnDoubt::Skip | OnDoubt::Feed))?;
+        self.let_pass(why, may_skip)?;
         self.spans[place] = None;
         self.bad[place] += 1;
         Ok(())

@@ -15,9 +15,18 @@ pub fn excerpt(text: &[u8]) -> String {
 
 /// All of a `text`, with an escape for each character that is invisible, or that would end its backticks.
 pub fn printable(text: &str) -> String {
+    escaped(text, is_harmless)
+}
+
+/// A whole message with no invisible character. A job's own may quote a cell as it is.
+pub(super) fn visible(message: &str) -> String {
+    escaped(message, |it| it == '`' || is_harmless(it))
+}
+
+fn escaped(text: &str, is_kept: impl Fn(char) -> bool) -> String {
     let mut shown = String::new();
     for character in text.chars() {
-        match is_harmless(character) {
+        match is_kept(character) {
             true => shown.push(character),
             false => shown.extend(character.escape_unicode()),
         }
