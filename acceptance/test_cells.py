@@ -126,6 +126,15 @@ def test_a_null_word_is_for_ids_and_a_databases_null_is_never_guessed(node: Load
     assert customers(node) == [0, 1, 5]
 
 
+def test_a_point_that_may_group_thousands_is_refused_where_it_matters(node: Loader) -> None:
+    words = node.write("a", text := "c;d;cents\n1;a;1.250\n2;a;0.125\n"), "--link", LINK, "--where"
+    node.refuse("groups thousands", *words, "cents >= 500")
+    query = urlencode({"link": LINK, "where": "cents >= 500"})
+    assert b"groups thousands" in node.request("PUT", f"/v1/inputs/sightings/check?{query}", text.encode()).data
+    node.load(*words, "cents > 1")
+    assert customers(node) == [1]
+
+
 def test_an_id_has_one_spelling_or_is_refused(node: Loader) -> None:
     node.refuse("written as a float", node.write("a", "c,d\n1.0000000000,a\n"), "--link", LINK)
     fixed = pa.table({"c": [1], "d": pa.array([b"Xt5EWLLDS7FJjR1c"], pa.binary(16))})

@@ -183,9 +183,7 @@ impl Input {
             return Ok(((self.parse)(format, body, reading)?, Remarks::default()));
         };
         self.check_mapping(mapping)?;
-        let mapper = Mapper::new(mapping, vouched);
-        let mapper = if format == BodyFormat::Csv { mapper.of_csv() } else { mapper };
-        let mut sink = Mapped::new(self.encode, mapping, mapper, reading);
+        let mut sink = Mapped::new(self.encode, mapping, reading);
         read(format, body, &mut sink).map(|()| sink.finish())
     }
 }

@@ -27,6 +27,7 @@ const FILE_BUFFER_BYTES: usize = 1 << 18;
 
 pub(super) fn read(body: &[u8], sink: &mut impl Sink) -> Result<(), Malformed> {
     let mut reader = CsvReader::new(body, &sink.wanted(), None)?;
+    sink.expect_csv(reader.row.separator());
     let others = reader.row.header.others(sink.reading().vouched);
     // Programs send just the wanted columns, and their rows may hold any text.
     let may_be_joined = reader.row.header.ignored().next().is_some();
@@ -238,6 +239,11 @@ impl CsvRow {
             false => return Ok(()),
         };
         Err(Malformed::new(format!("{sign}, as if files were joined; give each by itself")))
+    }
+
+    /// What stands between its fields.
+    pub fn separator(&self) -> u8 {
+        self.record.separator
     }
 
     /// What the header says.

@@ -17,7 +17,7 @@ pub(super) fn too_long() -> Malformed {
 /// The fields of one row.
 pub(super) struct Record {
     splitter: csv_core::Reader,
-    separator: u8,
+    pub separator: u8,
     escape: Option<u8>,
     /// Whether spaces follow each separator, and so are no part of the fields.
     pub is_spaced: bool,

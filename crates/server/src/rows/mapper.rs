@@ -22,8 +22,8 @@ pub struct Mapper<'a> {
     mapping: &'a Mapping,
     vouched: &'a Vouched,
     on_doubt: OnDoubt,
-    /// Whether a text may be a null that its format has no other way to write.
-    is_csv: bool,
+    /// That of the cells, if they are of CSV, where a text may be a null.
+    separator: Option<u8>,
     cells: Cells,
     /// The present event's ids, end to end, and where each lies unless it is missing or bad.
     text: Vec<u8>,
@@ -56,7 +56,7 @@ impl<'a> Mapper<'a> {
             mapping,
             vouched,
             on_doubt: if mapping.skips_bad_ids() { OnDoubt::Skip } else { OnDoubt::Refuse },
-            is_csv: false,
+            separator: None,
             // Even a typed table gives its decimals as text.
             cells: if mapping.edition == Edition::First {
                 Cells::OfFirstEdition
@@ -90,10 +90,9 @@ impl<'a> Mapper<'a> {
         }
     }
 
-    /// For the cells of CSV.
-    #[must_use]
-    pub fn of_csv(self) -> Self {
-        Self { is_csv: true, ..self }
+    /// The events are rows of CSV with this `separator`.
+    pub fn expect_csv(&mut self, separator: u8) {
+        self.separator = Some(separator);
     }
 
     /// Shows `each` sighting of an `event`, as a row of [`SIGHTING`]. The event is a function from a place among
@@ -243,7 +242,7 @@ impl<'a> Mapper<'a> {
             matches!(cell(field), value @ Value::Text(text)
                 if is_databases_null(text) && !self.vouched.has_id(text) && !condition.names(field, value))
         };
-        if self.is_csv
+        if self.separator.is_some()
             && let Some(field) = mapping.tested().find(|&it| may_be_null(it))
             && let Value::Text(text) = cell(field)
         {
@@ -258,6 +257,17 @@ impl<'a> Mapper<'a> {
                 );
                 return Err(Malformed { is_doubt: true, ..mapping.fault(field, why) });
             }
+        }
+        // Semicolons are the separator of countries whose point groups thousands.
+        if self.separator == Some(b';')
+            && let Some(field) = mapping.tested().find(|&it| as_thousands(cell(it)).is_some())
+            && let Ok(as_thousands) =
+                self.test(condition, &|it| as_thousands(cell(it)).unwrap_or(cell(it)))
+            && verdict.as_ref().is_ok_and(|it| *it != as_thousands)
+        {
+            let why = "and `--where` depends on whether that point groups thousands; write numbers without groups, \
+                       in CSV with commas";
+            return Err(mapping.fault(field, format!("is `{}`, {why}", cell(field))));
         }
         verdict
     }
@@ -353,6 +363,15 @@ impl<'a> Mapper<'a> {
     }
 }
 
+/// The whole number that a `cell` such as `1.250` is, if its point groups thousands.
+fn as_thousands(cell: Value<'_>) -> Option<Value<'_>> {
+    let Value::Text(text) = cell else { return None };
+    let (first, group) = str::from_utf8(text.trim_ascii()).ok()?.split_once('.')?;
+    let is_grouped = group.len() == 3
+        && matches!(first.trim_start_matches('-').as_bytes(), [b'1'..=b'9', rest @ ..] if rest.len() < 3);
+    is_grouped.then(|| format!("{first}{group}").parse().ok().map(Value::Integer))?
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -388,7 +407,7 @@ mod tests {
             (None, r#""d": "a""#, Some(0), Some(0)),
             (Some("n = 0"), r#""d.id": "a", "n": 0"#, Some(0), Some(1)),
             (Some("n >= '500'"), r#""d.id": "a", "n": 99"#, Some(1), None),
-            (Some("zip <> '00000'"), r#""d.id": "a", "zip": "0""#, Some(1), Some(1)),
+            (Some("zip <> '00000'"), r#""d.id": "a", "zip": "00""#, Some(1), Some(1)),
             (Some("zip = '007'"), r#""d.id": "a", "zip": 7"#, Some(0), Some(1)),
             (Some("coupon <> '10OFF'"), r#""d.id": "a", "coupon": "2026-03-01""#, Some(1), Some(1)),
             (Some("n = '5'"), r#""d.id": "a", "n": 5.0"#, None, Some(1)),

@@ -25,6 +25,9 @@ pub(super) trait Sink {
     /// The columns that it reads.
     fn wanted(&self) -> Wanted;
 
+    /// The rows are of CSV with this separator.
+    fn expect_csv(&mut self, _separator: u8) {}
+
     /// Takes a row, as a function from a wanted column to its value. `judge` judges its other columns.
     fn take<'a>(
         &mut self,
@@ -97,13 +100,8 @@ impl<T: Row> Sink for Plain<'_, T> {
 }
 
 impl<'r> Mapped<'r> {
-    pub fn new(
-        encode: Encode,
-        mapping: &'r Mapping,
-        mapper: Mapper<'r>,
-        reading: Reading<'r>,
-    ) -> Self {
-        let taken = Vouched::everything();
+    pub fn new(encode: Encode, mapping: &'r Mapping, reading: Reading<'r>) -> Self {
+        let (mapper, taken) = (Mapper::new(mapping, reading.vouched), Vouched::everything());
         Self { encode, mapping, mapper, reading, taken, events: 0, records: Records::default() }
     }
 
@@ -145,6 +143,10 @@ impl Sink for Mapped<'_> {
 
     fn wanted(&self) -> Wanted {
         self.mapping.wanted()
+    }
+
+    fn expect_csv(&mut self, separator: u8) {
+        self.mapper.expect_csv(separator);
     }
 
     fn take<'a>(

@@ -47,7 +47,8 @@ pub struct Columns {
     pub wanted: Vec<Option<ArrayRef>>,
     /// Those of the others that could put a row in doubt.
     pub judged: Vec<(OtherColumn, ArrayRef)>,
-    pub is_csv: bool,
+    /// If they are of CSV.
+    pub separator: Option<u8>,
 }
 
 pub struct Reader<'a, F> {
@@ -63,7 +64,7 @@ pub struct Reader<'a, F> {
 struct Choice {
     wanted: Vec<Option<usize>>,
     judged: Vec<(usize, OtherColumn)>,
-    is_csv: bool,
+    separator: Option<u8>,
 }
 
 impl<F: FnMut(Vec<Chunk>) -> Result<()>> Reader<'_, F> {
@@ -144,7 +145,10 @@ impl<F: FnMut(Vec<Chunk>) -> Result<()>> Reader<'_, F> {
     fn csv(&mut self, text: impl BufRead) -> Result<Ending> {
         let mut reader = CsvReader::new(text, self.wanted, None)?;
         let header = reader.row().header().clone();
-        let choice = Choice { is_csv: true, ..self.choose(&header, |_, _| true) };
+        let choice = Choice {
+            separator: Some(reader.row().separator()),
+            ..self.choose(&header, |_, _| true)
+        };
         let mut builders = Vec::from_iter(choice.places().map(|at| (at, BinaryBuilder::new())));
         let (mut chunks, mut rows, mut ending, mut has_more) =
             (Vec::new(), 0, Ending::AfterRow, true);
@@ -196,7 +200,7 @@ impl<F: FnMut(Vec<Chunk>) -> Result<()>> Reader<'_, F> {
     fn choose(&self, header: &Header, is_judged: impl Fn(usize, &OtherColumn) -> bool) -> Choice {
         let mut judged = header.others(self.vouched);
         judged.retain(|(at, column)| is_judged(*at, column));
-        Choice { wanted: header.positions.clone(), judged, is_csv: false }
+        Choice { wanted: header.positions.clone(), judged, separator: None }
     }
 }
 
@@ -215,7 +219,7 @@ impl Choice {
                 rows,
                 wanted: self.wanted.iter().map(|it| it.map(slice)).collect(),
                 judged: self.judged.iter().map(|(at, it)| (it.clone(), slice(*at))).collect(),
-                is_csv: self.is_csv,
+                separator: self.separator,
             })
         };
         (0..rows).step_by(ROWS_AT_ONCE).map(chunk).collect()

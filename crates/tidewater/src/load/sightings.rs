@@ -124,9 +124,9 @@ impl Sightings<'_> {
                     }
                 }
             }
-            Chunk::Columns(chunks::Columns { first, rows: count, wanted, judged, is_csv }) => {
-                if is_csv {
-                    mapper = mapper.of_csv();
+            Chunk::Columns(chunks::Columns { first, rows: count, wanted, judged, separator }) => {
+                if let Some(separator) = separator {
+                    mapper.expect_csv(separator);
                 }
                 let cells = wanted.iter().zip(self.mapping.fields()).map(|(column, name)| {
                     column

@@ -143,22 +143,24 @@ fn with_quoted(
             // A single letter or digit is as likely to be a code.
             let may_be_truth =
                 matches!(own, b"true" | b"false") || is_untyped && own.len().max(text.len()) > 1;
-            let has_year = || {
-                text.windows(4).any(|it| {
-                    matches!(it, [b'1', b'9', ..] | [b'2', b'0', ..])
-                        && it.iter().all(u8::is_ascii_digit)
-                })
-            };
             let is_in_doubt = may_be_truth
                 && quoted.truth().is_some_and(|it| cell.truth() == Some(it))
                 || is_untyped && number.is_some() && by_value() == Some(Ordering::Equal)
-                || text.len() > 5 && has_year() && time(cell).is_some();
+                || looks_like_a_date(text) && time(cell).is_some();
             (!is_in_doubt).then(|| own.cmp(text))
         }
         _ if number.is_some() => by_value(),
         _ if quoted.truth().is_some() => Some(cell.truth()?.cmp(&quoted.truth()?)),
         _ => cell.compare_as_text(quoted),
     }
+}
+
+/// Whether it has a year, or is three numbers with marks between them.
+fn looks_like_a_date(text: &[u8]) -> bool {
+    let numbers = || text.split(|it| !it.is_ascii_digit()).filter(|it| !it.is_empty());
+    let has_year =
+        numbers().any(|it| it.len() >= 4 && matches!(it, [b'1', b'9', ..] | [b'2', b'0', ..]));
+    text.len() > 5 && (has_year || text[0].is_ascii_digit() && numbers().count() == 3)
 }
 
 /// Two cells are compared as numbers if both are, and as times if both are. Only two plain texts have an order.

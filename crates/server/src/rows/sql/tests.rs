@@ -77,6 +77,7 @@ fn a_quoted_text_is_compared_by_value_or_refused_if_its_columns_type_would_matte
         ("status = 'F'", text("f"), Some(false)),
         ("status < 'm'", text("anna"), Some(true)),
         ("status < 'm'", text("12"), None),
+        ("status = '01/03/26'", text("2026-03-01"), None),
         ("status < '2026-03'", text("2026-02-01"), None),
         ("status < '2026-3-1 9:05'", text("2026-03-01 10:04:59.999999999+01"), Some(true)),
         ("status > '9999-12-31'", text("infinity"), Some(true)),
