@@ -13,6 +13,7 @@ as they were read. Each reader widened floats in its own way, and only outermost
 answer depends on a type that CSV cannot give is refused. One function widens a float, and every INT96 field gets its
 unit.
 
-**A sibling.** In CSV with semicolons, `1.250` was less than 500. Such a cell is now refused if it matters whether its point groups thousands.
+**A sibling.** In CSV with semicolons, `1.250` was less than 500. Such a cell is now refused if it matters whether its
+point groups thousands.
 
 **Test.** `test_every_way_in_gives_duckdbs_links`, `test_a_condition_that_one_way_in_refuses_is_refused_by_all`.
