@@ -56,3 +56,13 @@ def test_a_copy_of_a_backup_under_another_name_still_names_the_old_cluster(
     new = sites(nodes=1, empty=True).restore(copy.as_uri(), last)
     marks = new.client().get("/v1/bookmarks?prefix=load-ancestor-")["bookmarks"]
     assert [it["name"] for it in marks] == [f"load-ancestor-{last.cluster}"]
+
+
+def test_an_archive_that_keeps_growing_finds_a_damaged_file_of_its_backup(sites: Sites, folder: Path) -> None:
+    old = sites("--archive", folder.as_uri(), nodes=1)
+    old.await_archive(old.pass_epochs(2)[-1])
+    before = set(folder.glob("*/backups/*"))
+    damage(next(folder.glob("*/blobs/*")))
+    eventually(lambda: old.pass_epochs(1) and set(folder.glob("*/backups/*")) - before, seconds=120)
+    old.await_archive(last := old.pass_epochs(1)[0])
+    sites(nodes=1, empty=True).restore(folder.as_uri(), last)

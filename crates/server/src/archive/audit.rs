@@ -23,7 +23,7 @@ use crate::timings::AUDIT_ARCHIVE_EVERY;
 /// How many of the files that a restore needs are looked for again in one round, besides the newest.
 const LOOKS_A_ROUND: usize = 8;
 
-/// Those files are also read, one a round at most, and at no more than this pace.
+/// Those files are also read, at no more than this pace.
 const READ_BYTES_A_SECOND: f64 = (256 << 10) as f64;
 
 /// So many nodes check the archive for so long after any has had trouble, since that may be the keeper.
@@ -68,8 +68,11 @@ struct Audit {
     found: Found,
     /// The place, among the files that a restore needs, of the next to be looked for again.
     turn: usize,
-    /// The same for the next to be read, and when that may be.
-    reading: (usize, Instant),
+    /// How many of them it began with. Those that come after may come faster than they are read.
+    first_files: usize,
+    /// How many of either kind have been read, and when the next may be.
+    files_read: [usize; 2],
+    next_reading: Instant,
 }
 
 /// Checks the archive while this node is the keeper or stands in for it, for as long as it runs.
@@ -106,8 +109,8 @@ async fn check(copier: &Copier, claim: &Claim, earlier: Option<Audit>) -> Result
         Some(audit) => audit,
         None => {
             let found = search(copier, &store).await?;
-            // The backup has just read or written its blobs, so they come last.
-            Audit { latest, reading: (found.files.len(), Instant::now()), found, turn: 0 }
+            let (first_files, next_reading) = (found.files.len(), Instant::now());
+            Audit { latest, found, turn: 0, first_files, files_read: [0; 2], next_reading }
         }
     };
     let found = &mut audit.found;
@@ -123,11 +126,15 @@ async fn check(copier: &Copier, claim: &Claim, earlier: Option<Audit>) -> Result
     if let Some(name) = store.any_absent(names).await? {
         return Err(store.vanished(&name));
     }
-    if Instant::now() >= audit.reading.1 {
-        let place = audit.reading.0 % found.files.len();
-        audit.reading.0 = place + 1;
-        let bytes = store.get(&found.files[place]).await?.len();
-        audit.reading.1 =
+    if Instant::now() >= audit.next_reading {
+        let (kinds, mut bytes) = (found.files.split_at(audit.first_files), 0);
+        for (files, read) in <[_; 2]>::from(kinds).into_iter().zip(&mut audit.files_read) {
+            if !files.is_empty() {
+                *read = *read % files.len() + 1;
+                bytes += store.get(&files[*read - 1]).await?.len();
+            }
+        }
+        audit.next_reading =
             Instant::now() + Duration::from_secs_f64(bytes as f64 / READ_BYTES_A_SECOND);
     }
     Ok(audit)
