@@ -9,6 +9,10 @@ sighting that had half an hour left.
 
 **Fix.** The cluster [keeps its own time](../keeping-the-clusters-own-time.md) until an operator confirms the leap.
 
+**What failed.** An independent test of the fix made every clock an hour slow for 22 s. The nodes came to expect the
+slow time, took the correction for a leap, and stayed an hour behind for good. Now a time from before the last close is
+never the cluster's own, and such a leap is believed once it has lasted.
+
 **What is left.** A leap while every node is down, which [has no fix](brief-clock-jump-made-sightings-lapse.md) without
 an outside witness.
 

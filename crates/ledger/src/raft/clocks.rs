@@ -160,7 +160,8 @@ impl Clocks {
         votes.extend(abstaining.iter().map(|node| (latest, node)));
         let time = reached_by_majority(votes.iter().copied(), membership)?;
         let agreeing = votes.iter().filter(|it| is_near(it.0, time)).map(|it| it.1).collect();
-        membership.is_quorum(&agreeing).then_some(time)
+        // The nodes may have come to expect what slow clocks showed. To leap from that is to be set right.
+        (membership.is_quorum(&agreeing) && !watch.is_surely_slow(time)).then_some(time)
     }
 
     /// There is none until a majority has been heard from, or while it may be too early.

@@ -451,10 +451,11 @@ pub fn last_skipped(world: &World) -> Option<Skipped> {
 
 #[test]
 fn a_false_leap_skips_only_times_that_have_not_come_and_the_time_can_be_set_back() {
-    for seed in 0..12 {
-        let mut world = without_own_time(3, seed, Some(millis(500)));
+    for seed in (0..12).chain((12..24).step_by(2)) {
+        // An hour's leap is believed after 15 s in the older format, and any leap after an outage.
+        let format = if seed % 2 == 0 && seed >= 12 { FORMAT } else { OWN_TIME_SINCE_FORMAT - 1 };
+        let mut world = in_format(format, 3, seed, Some(millis(500)));
         assert_eq!(last_skipped(&world), None);
-        // An hour's leap is believed after 15 s, and any leap after an outage.
         let leap = if seed % 2 == 0 { YEAR } else { seconds(3600) };
         match seed % 2 {
             0 => restart_with_clocks(&mut world, ORIGIN + leap),
@@ -490,7 +491,10 @@ fn a_false_leap_skips_only_times_that_have_not_come_and_the_time_can_be_set_back
         assert_eq!(last_skipped(&world), None, "seed {seed}");
 
         set_clocks(&mut world, &[0, 1, 2], ORIGIN + seconds(1800));
-        assert!(matches!(doubt_of_close(&mut world, 0), ClockDoubt::Leapt(_)), "seed {seed}");
+        match format < OWN_TIME_SINCE_FORMAT {
+            true => assert!(matches!(doubt_of_close(&mut world, 0), ClockDoubt::Leapt(_))),
+            false => assert_last_close_is_recent(&world, 0),
+        }
     }
 }
 

@@ -157,6 +157,43 @@ fn one_node_that_ran_throughout_keeps_the_time_for_a_majority_that_restarts() {
 }
 
 #[test]
+fn the_time_catches_up_when_clocks_that_were_believed_to_have_stepped_back_are_set_right() {
+    for seed in 0..12 {
+        let mut world = timed(3, seed);
+        let wrong = [&[0, 1, 2][..], &[0, 1]][seed as usize % 2];
+        set_clocks(&mut world, wrong, ORIGIN - [HOUR, seconds(100)][seed as usize / 2 % 2]);
+        wrong.iter().take(seed as usize / 4).for_each(|&node| world.start(node));
+        world.run_for(seconds(30));
+        set_clocks(&mut world, wrong, ORIGIN);
+        world.run_for(seconds(16));
+        assert_last_close_is_recent(&world, 2);
+        assert_eq!(warning(&world, 2), "", "seed {seed}");
+    }
+}
+
+#[test]
+fn a_leap_is_not_believed_after_a_slow_clock_or_after_restarts_beside_a_fast_one() {
+    for seed in 0..12 {
+        let mut world = timed(3, seed);
+        world.kill(2);
+        set_clocks(&mut world, &[1], [ORIGIN - seconds(100), ORIGIN + HOUR][seed as usize % 2]);
+        for &node in &[1, 0][..seed as usize % 3] {
+            world.start(node);
+            world.run_for(seconds(10));
+        }
+        world.run_for(seconds(20));
+        set_clocks(&mut world, &[2], ORIGIN + HOUR);
+        world.start(2);
+        set_clocks(&mut world, &[1], ORIGIN + HOUR);
+        world.run_for(seconds(3));
+        assert!(last_close(&world) <= present(&world), "seed {seed}");
+        set_clocks(&mut world, &[1, 2], ORIGIN);
+        world.run_for(seconds(16));
+        assert_last_close_is_recent(&world, 0);
+    }
+}
+
+#[test]
 fn clocks_that_are_set_right_while_every_node_is_down_are_believed() {
     let mut world = timed(3, 0);
     set_clocks(&mut world, &[0, 1, 2], ORIGIN + YEAR);
