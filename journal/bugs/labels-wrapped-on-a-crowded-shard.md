@@ -17,9 +17,11 @@ free gives out those of other classes before it makes more. A release now assert
 a tree gives back its own, that a verdict reaches its label's worker, and that no edge goes before it has come. Each
 halts the job before the epoch is announced.
 
-**A state that has wrapped is refused,** as the next epoch opens. Its links can still be exported, and the message says
-to load them into a new cluster. We first refused it as the shard was restored, which failed every read too. By then an
-upgrade with no trial had raised the format, so 0.6 could not export it either.
+**A state that has wrapped is refused.** On a real node that 0.6 had taken there, `upgrade` was undone with a message
+that names the cause, and 0.6 then exported all 2,402,000 links for a new cluster. But `node --upgrade` has no trial if
+a checkpoint covers every epoch. The format then rises before the job halts, so only a backup leads back to 0.6. We
+tried to let the halted job export, by refusing later. That did not help, since a new build answers for no earlier
+epoch.
 
 **Tests.** The three in `tests/algorithm/labels.rs`. `Limits::tiny` now draws how many ports are narrow, so the random
 tests and the audit take the wide paths too. `labels_wrap_on_a_crowded_shard.py` is the case at its real size.

@@ -15,7 +15,7 @@ const WIDE: u32 = u32::MAX - 1;
 pub const NO_LABEL: u32 = u32::MAX;
 
 pub const WRAPPED: &str = "release 0.6 ran out of labels for this graph, so the rings that it saved may be wrong; \
-    its links are right, so export them and the other inputs, and load them into a new cluster";
+    its links are right, so export them and the other inputs with that release, and load them into a new cluster";
 
 /// For the labels of so many workers, or middles.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -98,7 +98,7 @@ impl Tags {
         }
         let Numbering { workers, first_wide } = self.numbering;
         let other = (u32::from(label.worker()) + workers - u32::from(self.me) - 1) % workers;
-        Port(first_wide.saturating_add((label.port().0 - FIRST_PORT.0) * (workers - 1) + other))
+        Port(first_wide.strict_add((label.port().0 - FIRST_PORT.0) * (workers - 1) + other))
     }
 }
 

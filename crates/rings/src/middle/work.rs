@@ -105,9 +105,6 @@ impl SavedMiddle {
         let derived = MutexGuard::map(derived, |it| {
             it.get_or_insert_with(|| {
                 let (batch, reports, labels, news) = Default::default();
-                let sharing =
-                    Sharing::of(&forest, (&ghosts, &verdicts), me, middles.above(), self.giant);
-                sharing.refuse_if_wrapped();
                 Derived {
                     generation,
                     slots: Slots::of(Labels::new(&pages, middles)),
@@ -116,7 +113,13 @@ impl SavedMiddle {
                         Labels::new(&pages, middles),
                         names.read(),
                     ),
-                    sharing,
+                    sharing: Sharing::of(
+                        &forest,
+                        (&ghosts, &verdicts),
+                        me,
+                        middles.above(),
+                        self.giant,
+                    ),
                     relay: Relay::of(self.view(&forest, &pages, &verdicts)),
                     batch,
                     reports,

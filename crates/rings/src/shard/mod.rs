@@ -151,10 +151,6 @@ impl Shard<'_> {
         self.saved.me
     }
 
-    pub fn refuse_if_wrapped(&self) {
-        self.derived.sharing.refuse_if_wrapped();
-    }
-
     /// How many vertices it has, ghosts included.
     pub fn size(&self) -> u32 {
         self.derived.slots.len() as u32

@@ -7,7 +7,7 @@ use crate::fetch::prefetch;
 use crate::forest::{Forest, Tier};
 use crate::ids::{FIRST_PORT, Port};
 use crate::middles::Middles;
-use crate::numbering::Tags;
+use crate::numbering::{Tags, WRAPPED};
 
 /// Ports are sparse while fewer than one in so many are in use.
 const SPARSE: u32 = 4;
@@ -19,8 +19,6 @@ pub struct Ports {
     /// By class. Every port that `trees` has is in use or is here.
     free: Vec<Vec<Port>>,
     in_use: u32,
-    /// Whether some saved tree had a port that cannot be its own.
-    pub has_wrapped: bool,
 }
 
 fn code((tier, tree): (Tier, u32)) -> u32 {
@@ -30,23 +28,19 @@ fn code((tier, tree): (Tier, u32)) -> u32 {
 impl Ports {
     /// Between epochs, when every label has a verdict.
     pub fn of(forest: &Forest, verdicts: &Verdicts, tags: Tags, middles: Middles) -> Self {
-        let (mut trees, mut in_use, mut has_wrapped) =
-            (Array::<u32>::zeros(FIRST_PORT.index()), 0, false);
+        let (mut trees, mut in_use) = (Array::zeros(FIRST_PORT.index()), 0);
         for tier in [Tier::Lower, Tier::Upper] {
             for (tree, number) in forest.trees(tier).iter().zip(0..).filter(|it| it.0.label != 0) {
                 let port = tags.port(tree);
-                let is_taken = trees.get(port.index()).is_some_and(|&it| it != 0);
-                if is_taken || !(FIRST_PORT.0..verdicts.ports()).contains(&port.0) {
-                    has_wrapped = true;
-                    continue;
-                }
+                assert!((FIRST_PORT.0..verdicts.ports()).contains(&port.0), "{WRAPPED}");
                 trees.grow_to(port.index() + 1);
+                assert!(trees[port.index()] == 0, "{WRAPPED}");
                 trees[port.index()] = code((tier, number));
                 in_use += 1;
             }
         }
         let free = vec![Vec::new(); middles.classes() as usize];
-        let mut ports = Self { middles, trees, free, in_use, has_wrapped };
+        let mut ports = Self { middles, trees, free, in_use };
         for port in (FIRST_PORT.0..ports.len()).rev().map(Port) {
             if ports.tree(port).is_none() {
                 ports.list_as_free(port);

@@ -19,7 +19,7 @@ use crate::graph::Vertex;
 use crate::ids::{ABSENT, FIRST_PORT, Home, IN_NO_TREE, Label, Port, Slot};
 use crate::map::Map;
 use crate::middles::Middles;
-use crate::numbering::{Tags, WRAPPED};
+use crate::numbering::Tags;
 use crate::top::ToTop;
 
 pub struct Sharing {
@@ -69,11 +69,6 @@ impl Sharing {
             (0..self.ports()).map(Port).all(|it| self.tree_of_port(it) == rebuilt.tree_of_port(it))
         );
         assert!(self.edges.is_like(&rebuilt.edges));
-    }
-
-    /// Nothing may be computed from such a state, but its links can still be read.
-    pub fn refuse_if_wrapped(&self) {
-        assert!(!self.ports.has_wrapped, "{WRAPPED}");
     }
 
     /// Any messages that are left over lead in a circle, back to the label that each ghost has.
