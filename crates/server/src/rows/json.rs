@@ -58,8 +58,9 @@ struct Field {
 #[derive(Clone, Copy, PartialEq)]
 enum Kind {
     Null,
-    /// A string, a truth value or a whole number.
+    /// A string or a truth value.
     Text,
+    Whole,
     /// A string that is no Unicode.
     Broken,
     Float,
@@ -152,10 +153,15 @@ impl JsonRow {
         }
     }
 
-    /// Fails if a wanted field has a [flaw](Self::flaw).
+    /// Fails if a wanted field has no value, though it is no null.
     pub fn refuse_flaws(&self) -> Result<(), Malformed> {
         let flawed = (0..self.wanted.len()).find_map(|it| Some((&self.wanted[it], self.flaw(it)?)));
         flawed.map_or(Ok(()), |(name, why)| Err(Malformed::new(format!("`{name}` {why}"))))
+    }
+
+    /// Gives that wanted field no value, for this reason.
+    pub fn spoil(&mut self, wanted: usize, why: &'static str) {
+        self.places[wanted] = Place::Flawed(why);
     }
 
     /// Why that wanted field has no value, though it is no null.
@@ -178,6 +184,18 @@ impl JsonRow {
     #[inline]
     pub fn value(&self, wanted: usize) -> Value<'_> {
         if let Place::At(at) = self.places[wanted] { self.value_at(at) } else { Value::Null }
+    }
+
+    /// The same, but a whole number is no text.
+    #[inline]
+    pub(super) fn typed_value(&self, wanted: usize) -> Value<'_> {
+        let number = |at: usize| self.values[self.fields[at].value.clone()].parse().ok();
+        match self.places[wanted] {
+            Place::At(at) if self.fields[at].kind == Kind::Whole => {
+                number(at).map_or(self.value_at(at), Value::Integer)
+            }
+            _ => self.value(wanted),
+        }
     }
 
     /// Its plain fields, wanted or not, with their names.
@@ -213,7 +231,7 @@ impl JsonRow {
         let text = &self.values[self.fields[at].value.clone()];
         match self.fields[at].kind {
             Kind::Null | Kind::Object | Kind::List | Kind::EmptyList => Value::Null,
-            Kind::Text | Kind::Broken => Value::Text(text.as_bytes()),
+            Kind::Text | Kind::Whole | Kind::Broken => Value::Text(text.as_bytes()),
             Kind::Float => text.parse().map_or(Value::Null, Value::Float),
         }
     }
@@ -262,11 +280,13 @@ impl Object<'_> {
                 Kind::Text
             }
             [b'"', ..] => Kind::Broken,
-            number => {
+            word => {
                 values.push_str(json);
-                let is_float =
-                    matches!(number[0], b'-' | b'0'..=b'9') && json.contains(['.', 'e', 'E']);
-                if is_float { Kind::Float } else { Kind::Text }
+                match word {
+                    b"true" | b"false" => Kind::Text,
+                    _ if word.iter().any(|it| matches!(it, b'.' | b'e' | b'E')) => Kind::Float,
+                    _ => Kind::Whole,
+                }
             }
         };
         *is_whole &= kind != Kind::Broken;
@@ -289,11 +309,17 @@ impl Object<'_> {
 }
 
 /// Adds the text of a `string` of JSON. If that has half of a character, it keeps its escapes, and this returns false.
+#[inline]
 fn push_string(text: &mut String, string: &str) -> bool {
     let inner = &string[1..string.len() - 1];
-    let decoded = inner.contains('\\').then(|| serde_json::from_str::<String>(string).ok());
-    text.push_str(decoded.as_ref().and_then(Option::as_deref).unwrap_or(inner));
-    decoded != Some(None)
+    // With no early exit, the search runs on many bytes at once.
+    if !inner.bytes().fold(false, |any, it| any | (it == b'\\')) {
+        text.push_str(inner);
+        return true;
+    }
+    let decoded = serde_json::from_str::<String>(string);
+    text.push_str(decoded.as_deref().unwrap_or(inner));
+    decoded.is_ok()
 }
 
 impl<'de> DeserializeSeed<'de> for Object<'_> {
