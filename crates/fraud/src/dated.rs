@@ -44,7 +44,7 @@ enum Writes<T> {
 }
 
 /// The rows of some parts, and the next part if there is one.
-type Scanned<K, V> = (Vec<(K, V)>, Option<u32>);
+pub type Scanned<K, V> = (Vec<(K, V)>, Option<u32>);
 
 /// One worker's part of a table.
 #[derive(Clone)]
@@ -88,7 +88,7 @@ impl<K: Key, V: Record + PartialEq> Table<K, V> {
         let name = self.name;
         let table = Dated {
             present: scope.keyed_with(name, tidewater::Placement::Local, packing),
-            log: scope.local(&format!("log of {name}")),
+            log: scope.local(&format!("log of {name}")).with_cold_values(scope.cold_storage()),
             first_page: scope.local(&format!("first page of {name}")),
             storage: scope.cold_storage(),
             retention: retention.clone(),
@@ -163,31 +163,31 @@ impl<K: Key, V: Record + PartialEq> Dated<K, V> {
         }
     }
 
-    /// The rows of one of the table's [`SegmentSet::COUNT`] parts, unless the epoch is forgotten.
-    pub fn part(&self, epoch: Epoch, number: usize) -> Option<Vec<(K, V)>> {
-        let present = self.present.lock();
-        let rows = present.part(number).map(|(key, value)| (key.clone(), value.clone()));
-        let (mut rows, part_of) = (Vec::from_iter(rows), present.parts());
-        let mut then = foldhash::HashMap::default();
+    /// The rows of some of the table's [`SegmentSet::COUNT`] parts from the `first` on, unless the epoch is forgotten.
+    /// It reads the log once.
+    pub fn rows_from(&self, epoch: Epoch, first: u32) -> Option<Scanned<K, V>> {
+        let (mut rows, mut parts) = (foldhash::HashMap::default(), first as usize..first as usize);
+        let mut present = self.present.lock();
+        while parts.end < SegmentSet::COUNT && rows.len() < ROWS_AT_A_TIME {
+            Locked::bump(&mut present);
+            rows.extend(present.part(parts.end).map(|(key, value)| (key.clone(), value.clone())));
+            parts.end += 1;
+        }
+        let (part_of, most) = (present.parts(), 2 * rows.len().max(ROWS_AT_A_TIME));
         self.undo(present, epoch, |key, old| {
-            if part_of(key) == number {
-                then.insert(key.clone(), old.clone());
+            match old {
+                _ if !parts.contains(&part_of(key)) => {}
+                Some(old) => _ = rows.insert(key.clone(), old.clone()),
+                None => _ = rows.remove(key),
+            }
+            // The table may have been far larger then.
+            if rows.len() > most && parts.len() > 1 {
+                parts.end = parts.start.midpoint(parts.end);
+                rows.retain(|key, _| parts.contains(&part_of(key)));
             }
         })?;
-        rows.retain(|row| !then.contains_key(&row.0));
-        rows.extend(then.into_iter().filter_map(|(key, old)| Some((key, old?))));
-        Some(rows)
-    }
-
-    fn rows_from(&self, epoch: Epoch, first: u32) -> Option<Scanned<K, V>> {
-        let mut rows = Vec::new();
-        for number in first..SegmentSet::COUNT as u32 {
-            if rows.len() >= ROWS_AT_A_TIME {
-                return Some((rows, Some(number)));
-            }
-            rows.extend(self.part(epoch, number as usize)?);
-        }
-        Some((rows, None))
+        let next = (parts.end < SegmentSet::COUNT).then_some(parts.end as u32);
+        Some((rows.into_iter().collect(), next))
     }
 
     /// The value of each key, unless the epoch is forgotten.
@@ -312,5 +312,48 @@ impl Writer<'_, u64, ()> {
         marks.dedup_by_key(|mark| mark.0);
         marks.retain(|&(account, value)| self.set(account, value.then_some(())));
         marks
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use tidewater::{Reads, TestCluster, TestDisk};
+
+    use super::*;
+
+    /// Every row is renewed in each epoch, and so many others come and go.
+    fn export(rows: u64, brief: u64) {
+        let job = move |scope: &Scope| {
+            let disk = Arc::new(TestDisk::default());
+            let retention = scope.retention("retention", Reads::LookUps);
+            let table = Table::new("rows", |_, _: &u64| WorkerId(0)).open(scope, &retention);
+            let table = Dated { storage: ColdStorage::new(disk.clone()), ..table };
+            for epoch in 0..40 {
+                let mut writer = table.write(Epoch(epoch));
+                (0..rows).for_each(|key| _ = writer.set(key, Some(epoch).filter(|&it| it < 38)));
+                (0..brief).for_each(|key| _ = writer.set(!key, Some(0).filter(|_| epoch % 2 == 1)));
+                drop(writer);
+                table.expire();
+            }
+            let (mut found, mut next, pages) = (Vec::new(), Some(0), table.log.lock().len());
+            while let Some(first) = next {
+                let some;
+                (some, next) = table.rows_from(Epoch(2), first).unwrap();
+                assert!(disk.take_reads() <= pages, "one question has read the log again");
+                assert!(some.len() <= 4 * ROWS_AT_A_TIME, "an answer has {} rows", some.len());
+                found.extend(some);
+            }
+            found.sort_unstable();
+            assert_eq!(found, Vec::from_iter((0..rows).map(|key| (key, 2))));
+        };
+        TestCluster::new(job, 1, 1, 0).unwrap();
+    }
+
+    #[test]
+    fn each_part_of_an_export_of_the_past_is_bounded_and_reads_the_log_once() {
+        export(5, 0);
+        export(300, 100);
     }
 }

@@ -11,7 +11,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{Router, WorkerId, varint};
 
 use crate::apply::REPAIRED_A_MESSAGE;
-use crate::ids::{Home, Label, TOP, worker};
+use crate::balance::Crowded;
+use crate::ids::{Home, Label, Port, TOP, worker};
 use crate::map::Map;
 use crate::middle::Out;
 use crate::middles::Middles;
@@ -42,7 +43,7 @@ enum Contents {
     Reports(Vec<ToTop>),
     Verdicts(Vec<FromTop>),
     /// Between middles. See [`Out::labels`].
-    Labels(Vec<(Label, Label, u32)>),
+    Labels(Vec<(Label, Label, Port)>),
     /// To the top, and to a middle from the level above.
     Upward(Vec<ToTop>),
     Downward(Vec<FromTop>),
@@ -50,7 +51,7 @@ enum Contents {
     End,
     /// See [`crate::balance`].
     Size(u32),
-    Crowded(Vec<Home>),
+    Crowded(Crowded),
 }
 
 impl Routed for Parcel {
