@@ -35,7 +35,12 @@ once more, and halts, as after a panic. It never halts for this while another re
 
 At first every lack of memory was the job's failure. One node of three, restarted with too small a budget, then halted a
 cluster that would have survived its death. And that node reached 268 of 256 MiB, since a chunk had begun just under the
-ceiling. It now peaks at 232.
+ceiling. It now peaks at 232 to 247.
+
+## Cost
+
+In a profile of `team` on one node, reading the size took 0.03% of the samples. All reading of clocks took under 0.8%,
+and that includes the pool's own.
 
 ## Limits
 

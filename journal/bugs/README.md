@@ -466,6 +466,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-late-mount-ended-the-archive](one-late-mount-ended-the-archive.md) | One node with a late mount ended the archive |
 | [one-look-up-of-a-hub-stalls-every-epoch](one-look-up-of-a-hub-stalls-every-epoch.md) | One look-up of an account's links stops every announcement, if the ids of its far ends were chosen |
 | [one-node-on-a-timer-closes-manual-epochs](one-node-on-a-timer-closes-manual-epochs.md) | One node on a timer closes a manual cluster's epochs |
+| [one-node-out-of-memory-halted-the-cluster](one-node-out-of-memory-halted-the-cluster.md) | One node with too little memory halted the whole cluster |
 | [one-node-without-the-store-failed-every-backup](one-node-without-the-store-failed-every-backup.md) | One node that could not reach the store failed every backup |
 | [one-node-without-the-store-stopped-backups](one-node-without-the-store-stopped-backups.md) | One node that could not use the store stopped backups |
 | [one-slow-clock-backdated-a-close](one-slow-clock-backdated-a-close.md) | One slow clock backdated a close after an election |

@@ -2,7 +2,8 @@
 
 **Fixed** before any release had it.
 
-**Found by** a test of [the memory guard](../the-memory-guard.md)'s first form, which had caused it.
+**Found by** a test of [the memory guard](../the-memory-guard.md)'s first form, which had caused it, and by an
+independent test of that change.
 
 **How it showed.** One node of three was restarted with 256 MiB, where its share needed more. The job halted, though the
 other two had room. The node also reached 268 MiB.
