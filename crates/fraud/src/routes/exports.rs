@@ -7,6 +7,7 @@ use tidewater::{ExportValue, Job, Problem, Snapshot, Timestamp};
 use tidewater_rings::{Feed, LINKS, all_rings, feed};
 
 use super::stride::Stride;
+use crate::code::LONGEST_ID;
 use crate::inputs::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS};
 use crate::keyed::{KEYED_LINKS, KeyedLink, Op};
 use crate::names::texts_of;
@@ -94,8 +95,19 @@ pub fn add<A: Exported>(job: Job) -> Job {
         .export(HUB_LIMITS, ["kind", "max_degree"], all_limits)
         .export(KEYED_LINKS, KEYED_COLUMNS, |job| keyed::<A>(all_keyed(job.clone()), job))
         .export(KEYED_HORIZONS, KEYED_COLUMNS, |job| {
-            keyed::<A>(stream::once(all_horizons(job.clone())), job)
+            let horizons = stream::once(all_horizons(job.clone()));
+            keyed::<A>(horizons.chain(stream::once(of_sources(job.clone()))), job)
         })
+}
+
+/// The bookmarks in which clients keep each source's era and the columns of its key, as horizons that do nothing.
+/// `load` makes bookmarks of them again.
+async fn of_sources(job: Snapshot) -> Result<Vec<KeyedLink<u64>>, Problem> {
+    let all = [job.bookmarks("era-").await?, job.bookmarks("key-").await?].concat();
+    let ours = all.iter().filter(|it| it.0.rsplit_once('@').is_some_and(|it| it.1 == KEYED_LINKS));
+    let sources = ours.map(|(name, value)| format!("{name}={value}"));
+    let row = |source: String| KeyedLink { source: source.into(), version: 0, op: Op::Horizon };
+    Ok(sources.filter(|it| it.len() <= LONGEST_ID).map(row).collect())
 }
 
 fn keyed<A: Exported>(

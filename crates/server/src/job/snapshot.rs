@@ -111,6 +111,20 @@ impl Snapshot {
         self.epoch
     }
 
+    /// The names and values of the bookmarks whose names begin with `prefix`. They are as of now, and not of the epoch.
+    pub async fn bookmarks(&self, prefix: &'static str) -> Result<Vec<(String, String)>, Problem> {
+        self.gateway.refresh().await?;
+        let found = self.gateway.events.read(move |node| {
+            node.ledger()
+                .state()
+                .bookmarks()
+                .list(prefix, "")
+                .map(|it| (it.name, it.value))
+                .collect()
+        });
+        found.await.ok_or_else(Problem::stopping)
+    }
+
     /// That epoch, with its time. Call this once a worker has answered, which shows that it is announced.
     pub async fn moment(&self) -> Result<Moment, Problem> {
         let (mut view, epoch) = (self.gateway.view.clone(), self.epoch);

@@ -195,6 +195,11 @@ impl Mapping {
         self.skips_bad_ids
     }
 
+    /// Whether its sightings lapse some time after their events.
+    pub fn has_time(&self) -> bool {
+        self.lapse.is_some()
+    }
+
     /// The places of the fields that the condition reads.
     pub(super) fn tested(&self) -> impl Iterator<Item = usize> {
         (0..self.uses.len()).filter(|&it| self.uses[it].is_tested)

@@ -15,8 +15,9 @@ use super::keyed::KeyOptions;
 use crate::blocking::block_on;
 use crate::client::{Announcement, Client};
 use crate::load::{
-    CheckedFile, Closer, Columns, Earlier, Keying, Mark, Saved, Sender, Slices, Source, Standing,
-    Start, Survey, Tally, announcement_from,
+    CheckedFile, Closer, Columns, Earlier, FILES_MARKED, Keying, Mark, Saved, Sender, Slices,
+    Source, Standing, Start, Survey, Tally, Unlinks, announcement_from, refuse_two_orders,
+    refuse_undone,
 };
 use crate::output::unless_reader_left;
 use crate::progress_bar::logged_progress_bar;
@@ -128,7 +129,10 @@ impl Load {
             let files = self.check(sources, &columns, &earlier, None)?;
             match self.abandon {
                 true => {
-                    self.abandon(&client, |mark| files.iter().any(|it| it.key == mark.key)).await
+                    self.abandon(&client, |mark| {
+                        files.iter().flat_map(|it| it.mark_keys()).any(|it| *it == mark.key)
+                    })
+                    .await
                 }
                 false => self.load(client, Arc::new(columns), &files).await,
             }
@@ -259,13 +263,23 @@ impl Load {
             allows_overlap: self.allow_overlap || columns.are_repeats_harmless(),
             has_tag: !self.tag.is_empty(),
             are_events: columns.mapping.is_some(),
+            replaces: self.keys.replace,
         };
-        self.keys.begin(&client, files.iter().map(|it| it.rows).sum()).await?;
         let era = columns.keying.as_ref().and_then(Keying::era);
+        if era.is_some() {
+            refuse_two_orders(files, &columns)?;
+        }
+        let clearing = Unlinks::clearing(files, &columns)?;
+        let mut started = start.check().await?;
+        let unfinished = started.unfinished(0).await?;
+        self.keys.begin(&client, files.iter().map(|it| it.rows).sum()).await?;
         if let Some(era) = era {
             era.take(&client).await?;
         }
-        let marks = start.mark().await?;
+        for file in files {
+            file.carried.restore(&client).await?;
+        }
+        started.mark(unfinished).await?;
 
         let rows = files.iter().map(|it| it.rows).sum();
         let has_no_rows = |it: Announcement| u64::from_str_radix(&it.digest, 16) == Ok(0);
@@ -289,24 +303,35 @@ impl Load {
             reached: None,
             flight: Default::default(),
         };
-        let (mut last_epoch, mut distinct) = (0, BTreeSet::new());
-        let (mut standing, mut unsaved) = (Standing::default(), files.iter());
-        for next in files.iter().map(Some).chain([None]) {
-            let sent = match next {
-                Some(file) => sender.send(file, standing.is_overruled_by(file)).await,
-                None => sender.settle_all().await,
-            };
-            for (Saved { epoch, was_loaded }, file) in
-                sender.take_saved().into_iter().zip(&mut unsaved)
-            {
-                standing.add(file, was_loaded || epoch < status.open_epoch);
-                last_epoch = last_epoch.max(epoch);
-                distinct.insert((&file.id, file.rows));
-                sender.progress.suspend(|| self.report(file, was_loaded && file.rows > 0))?;
+        let (mut standing, mut saved) = (Standing::default(), Vec::<Saved>::new());
+        for (number, group) in files.chunks(FILES_MARKED).enumerate() {
+            let first = number * FILES_MARKED;
+            if first > 0 {
+                started.mark(started.unfinished(first).await?).await?;
             }
-            sent?;
+            for next in (first..).zip(group).map(Some).chain([None]) {
+                let sent = match next {
+                    Some((place, file)) => {
+                        let overrules = standing.is_overruled_by(file) || clearing.contains(&place);
+                        sender.send(file, overrules).await
+                    }
+                    None => sender.settle_all().await,
+                };
+                for mut it in sender.take_saved() {
+                    let file = &files[saved.len()];
+                    sender
+                        .progress
+                        .suspend(|| self.report(file, it.was_loaded && file.rows > 0))?;
+                    it.was_loaded |= it.epoch < status.open_epoch;
+                    standing.add(file, it.was_loaded);
+                    saved.push(it);
+                }
+                sent?;
+            }
         }
 
+        let marks = started.marks;
+        let mut last_epoch = saved.iter().map(|it| it.epoch).max().unwrap_or_default();
         if let Some(era) = era.filter(|_| self.keys.replace) {
             last_epoch = last_epoch.max(era.send_floor(&client).await?);
         }
@@ -322,7 +347,13 @@ impl Load {
             .await
             .context("every row is saved, but not yet announced")?;
         sender.progress.finish_and_clear();
-        standing.confirm(&client, &columns, is_manual).await?;
+        standing.confirm(&client, &columns).await?;
+        let is_one_request = marks.is_empty()
+            && self.at.is_none()
+            && files.iter().all(|it| it.source.folder.is_none())
+            && !saved.iter().any(|it| it.is_of_ancestor);
+        refuse_undone(&client, &columns, (files, &saved), is_one_request).await?;
+        let distinct = BTreeSet::from_iter(files.iter().map(|it| (&it.id, it.rows)));
         let rows: u64 = distinct.iter().map(|(_, rows)| rows).sum();
         let Announcement { epoch, digest, loading, .. } = &announcement;
         let but = match (loading, marks.is_empty()) {

@@ -1,5 +1,6 @@
 //! Files in S3, with the credentials that backups use.
 
+use std::collections::btree_map::{BTreeMap, Entry};
 use std::fs::File;
 use std::io::{Seek, Write};
 use std::sync::{Arc, LazyLock};
@@ -7,13 +8,12 @@ use std::sync::{Arc, LazyLock};
 use anyhow::{Result, anyhow, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{Error, GetOptions, ListResult, ObjectMeta, ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 use tidewater_server::s3;
 use tokio::runtime::{Builder, Runtime};
 
-use super::lake;
-
-pub const SCHEME: &str = "s3://";
+const SCHEME: &str = "s3://";
 /// An object is fetched in pieces, so that no request is long, and several connections share the work.
 const PIECE_BYTES: u64 = 4 << 20;
 const PIECES_AT_ONCE: usize = 4;
@@ -25,18 +25,11 @@ pub struct Object {
     listed: ObjectMeta,
 }
 
-/// The object that `url` names, or else those below it, in order. Also says whether it is a folder.
+/// The object that `url` names, or else those below it. Also says whether it is a folder.
 pub fn list(url: &str) -> Result<(Vec<Object>, bool)> {
-    let rest = &url[SCHEME.len()..];
-    let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
-    ensure!(!bucket.is_empty(), "write it as s3://BUCKET/FOLDER/ or s3://BUCKET/FILE");
-    ensure!(
-        s3::has_credentials(),
-        "there are no credentials for S3; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or see \
-         docs/backups.md for the other ways"
-    );
-    let (store, path) = (Arc::new(s3::bucket(bucket)?), Path::parse(key)?);
-    let (mut found, is_folder) = wait(async {
+    let (bucket, store, key) = open(url)?;
+    let path = Path::parse(key)?;
+    let (found, is_folder) = wait(async {
         if !key.is_empty() && !key.ends_with('/') {
             match store.head(&path).await {
                 Err(Error::NotFound { .. }) => {}
@@ -46,20 +39,51 @@ pub fn list(url: &str) -> Result<(Vec<Object>, bool)> {
         Ok((store.list(Some(&path)).try_collect().await?, true))
     })?;
     ensure!(!found.is_empty(), "there is no such file or folder, and `*` stands only for itself");
-    found.sort_by(|one, other| one.location.cmp(&other.location));
-    found.iter().try_for_each(|it| lake::refuse_log(it.location.as_ref()))?;
-    let parts = Vec::from_iter(path.parts());
-    for above in (0..parts.len()).map(|len| Path::from_iter(parts[..len].iter().cloned())) {
-        for log in lake::log_folders().map(|it| above.clone().join(it)) {
-            // Whoever may read only this folder cannot be shown a log above it.
-            if let Ok(Some(first)) = wait(async { store.list(Some(&log)).try_next().await }) {
-                lake::refuse_log(first.location.as_ref())?;
-            }
-        }
-    }
-    let bucket = Arc::<str>::from(bucket);
     let object = |listed| Object { store: store.clone(), bucket: bucket.clone(), listed };
     Ok((found.into_iter().map(object).collect(), is_folder))
+}
+
+/// The names of the files and folders right in a folder. Whoever may read only another folder is shown none.
+pub fn names_in(url: &str) -> Result<Vec<String>> {
+    let (_, store, key) = open(url)?;
+    let folder = Path::parse(key)?;
+    let paths = wait(async {
+        match store.list_with_delimiter(Some(&folder)).await {
+            Err(Error::PermissionDenied { .. }) => Ok(Vec::new()),
+            listed => listed.map(|ListResult { objects, common_prefixes, .. }| {
+                objects.into_iter().map(|it| it.location).chain(common_prefixes).collect()
+            }),
+        }
+    })?;
+    // Hadoop keeps an object of the folder's own name.
+    Ok(paths
+        .iter()
+        .filter(|it| **it != folder)
+        .filter_map(|it| Some(it.filename()?.into()))
+        .collect())
+}
+
+/// The bucket's name, its store, and the rest of the `url`.
+fn open(url: &str) -> Result<(Arc<str>, Arc<dyn ObjectStore>, &str)> {
+    static STORES: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
+    let rest = &url[SCHEME.len()..];
+    let (bucket, key) = rest.split_once('/').unwrap_or((rest, ""));
+    ensure!(!bucket.is_empty(), "write it as s3://BUCKET/FOLDER/ or s3://BUCKET/FILE");
+    ensure!(
+        s3::has_credentials(),
+        "there are no credentials for S3; set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or see \
+         docs/backups.md for the other ways"
+    );
+    let store = match STORES.lock().entry(bucket.into()) {
+        Entry::Occupied(it) => it.get().clone(),
+        Entry::Vacant(it) => it.insert(Arc::new(s3::bucket(bucket)?)).clone(),
+    };
+    Ok((bucket.into(), store, key))
+}
+
+/// The path as a URL, if it is one in a bucket.
+pub fn url_of(path: &std::path::Path) -> Option<&str> {
+    path.to_str().filter(|it| it.starts_with(SCHEME))
 }
 
 impl Object {

@@ -5,17 +5,20 @@ use std::io::{BufRead, Seek};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use indicatif::ProgressBar;
 use sha2::{Digest, Sha256};
 use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use super::batches::{Batcher, Taken};
+use super::carried::Carried;
 use super::columns::Columns;
 use super::defaults::Defaults;
 use super::events::{Events, Sampler};
 use super::folders::Folders;
+use super::keyed::Keying;
 use super::opening::Opening;
+use super::pairs::Unlinks;
 use super::settings::Settings;
 use super::sightings::Sightings;
 use super::sketch::Sketch;
@@ -38,6 +41,8 @@ pub struct CheckedFile {
     pub id: String,
     /// What its bookmarks' names end with: that, and `@INPUT`, so that a token for that input may set them.
     pub key: String,
+    /// The same for its mark. Where each load gives the rows new versions, and so a new id, this stays the same.
+    pub mark_key: String,
     pub opening: Opening,
     pub sketch: Sketch,
     /// Its rows with their ignored columns, if only those tell them apart.
@@ -46,7 +51,7 @@ pub struct CheckedFile {
     pub sample: Vec<Vec<u8>>,
     /// Hashes of the names and of the values of the folders `NAME=VALUE` that it lies in, and that are ignored.
     pub folders: Option<(u16, u32)>,
-    /// A hash of all that it holds, if it has ignored columns, which its id says nothing of.
+    /// A hash of all that it holds, if it has ignored columns, which its id says nothing of, or an era.
     pub contents: Option<u32>,
     pub rows: u64,
     /// The file's columns that are not read.
@@ -57,8 +62,11 @@ pub struct CheckedFile {
     pub(super) settings: Settings,
     /// How many rows are left out, since a later one sets their key to another value.
     pub overruled: u64,
-    /// If any are, its key and its number of batches with them. Releases up to format 18 recorded it so.
-    pub(super) with_overruled: Option<(String, u64)>,
+    /// Its key and its number of batches in earlier releases, if those differ. Up to format 18 they counted overruled
+    /// rows, and up to format 19 nothing of events but their sightings.
+    pub(super) former: Option<(String, u64)>,
+    pub(super) unlinks: Unlinks,
+    pub carried: Carried,
     /// What its events gave, if it has those.
     pub tally: Tally,
     defaults: Defaults,
@@ -84,10 +92,14 @@ impl CheckedFile {
             format!("{}\0{tag}\0", columns.input_name),
             Defaults::new(columns.input.columns(), &columns.wanted, &columns.vouched, path),
         );
-        let pass = |outcome: Option<&Settings>| {
+        Folders::of(path).refuse_names(&columns.wanted)?;
+        let (mut unlinks, mut carried) = (Unlinks::default(), Carried::default());
+        let mut pass = |outcome: Option<&Settings>| {
             let (mut batches, mut rows) = (Vec::new(), 0);
             let sketch = Sketch::new(&scope).seeking(loaded.clone());
             let mut batcher = Batcher::new(columns, &defaults, sketch, |batch, its_rows| {
+                unlinks.add(batches.len(), &batch, columns)?;
+                carried.add(&batch, columns)?;
                 batches.push(xxh3_128(&batch));
                 rows += its_rows;
                 Ok(())
@@ -102,10 +114,10 @@ impl CheckedFile {
         };
         let (header, ending, mut taken, mut batches, mut rows) = pass(None)?;
         let (settings, all_rows) = (std::mem::take(&mut taken.settings), rows);
-        let mut with_overruled = None;
+        let mut former = None;
         if settings.has_history() {
             let (_, id) = family_and_id(&scope, &taken.first_row, &batches);
-            with_overruled = Some((format!("{id}@{}", columns.input_name), batches.len() as u64));
+            former = Some((format!("{id}@{}", columns.input_name), batches.len() as u64));
             (_, _, taken, batches, rows) = pass(Some(&settings))?;
         }
         if !is_complete {
@@ -126,8 +138,14 @@ impl CheckedFile {
         taken.opening.truncate(taken.rows - u64::from(ending == Ending::InRow));
         let (family, id) = family_and_id(&scope, &taken.first_row, &batches);
         let missing = (0..header.positions.len()).filter(|&it| header.positions[it].is_none());
+        let has_era = columns.keying.as_ref().and_then(Keying::era).is_some();
+        let contents = has_era || header.ignored().next().is_some();
+        let contents = contents.then(|| hash_of_contents(file)).transpose()?;
+        let mark =
+            contents.filter(|_| has_era).map_or(id.clone(), |it| format!("{family}{it:08x}"));
         Ok(Self {
             path: path.into(),
+            mark_key: format!("{mark}@{}", columns.input_name),
             source: source.clone(),
             key: format!("{id}@{}", columns.input_name),
             id,
@@ -137,7 +155,7 @@ impl CheckedFile {
             events,
             sample: taken.sample.into_values().collect(),
             folders: defaults.hash_of_folders(),
-            contents: header.ignored().next().map(|_| hash_of_contents(file)).transpose()?,
+            contents,
             rows,
             ignored: header.ignored().map(str::to_owned).collect(),
             defaulted: missing
@@ -145,7 +163,9 @@ impl CheckedFile {
                 .collect(),
             settings,
             overruled: all_rows - rows,
-            with_overruled,
+            former,
+            unlinks,
+            carried,
             tally: Tally::default(),
             defaults,
             batches,
@@ -170,7 +190,7 @@ impl CheckedFile {
             input: Some(&columns.input),
             ..sightings(columns, mapping, &columns.vouched, &folders)
         };
-        let (tally, ending) = sightings.read(file, progress, |batch, its_rows| {
+        let (tally, ending) = sightings.read(file.try_clone()?, progress, |batch, its_rows| {
             if batches.is_empty() {
                 let lines = batch.split_inclusive(|&it| it == b'\n').skip(1);
                 sample.extend(lines.take(FIRST_SIGHTINGS).map(<[u8]>::to_vec));
@@ -183,7 +203,15 @@ impl CheckedFile {
             refuse_if_cut(ending, copy.is_some(), mapping.fields().len())?;
         }
         let scope = format!("{}\0{tag}\0", columns.input_name);
-        let (family, id) = family_and_id(&scope, sample.first().map_or(&[], |it| it), &batches);
+        let first = sample.first().map_or(&[][..], |it| it);
+        let ((family, mut id), mut former) = (family_and_id(&scope, first, &batches), None);
+        // With no time in them, the sightings of a pair's later events are just those of its first.
+        if !mapping.has_time() {
+            former = Some((format!("{id}@{}", columns.input_name), batches.len() as u64));
+            let place = Vec::from_iter(folders.0.iter().map(|it| &*it.value)).join("/");
+            let events = [hash_of_contents(file)?.into(), xxh3_128(place.as_bytes())];
+            (_, id) = family_and_id(&scope, first, &[&batches, &events[..]].concat());
+        }
         let (path, source, key) =
             (source.path.clone(), source.clone(), format!("{id}@{}", columns.input_name));
         Ok(Self {
@@ -191,7 +219,9 @@ impl CheckedFile {
             source,
             family,
             id,
+            mark_key: key.clone(),
             key,
+            former,
             sample,
             rows,
             tally,
@@ -199,6 +229,11 @@ impl CheckedFile {
             copy,
             ..Self::default()
         })
+    }
+
+    /// The keys that its mark may have.
+    pub fn mark_keys(&self) -> impl Iterator<Item = &String> {
+        self.former.iter().map(|it| &it.0).chain([&self.mark_key])
     }
 
     pub fn batches(&self) -> u64 {
@@ -215,10 +250,10 @@ impl CheckedFile {
             "the file has changed since it was checked; put it back as it was, and run this again";
         let file =
             self.copy.as_ref().map_or_else(|| self.source.open(), |it| Ok(it.try_clone()?))?;
-        let mut checked = self.batches.iter();
+        let mut checked = self.batches.iter().enumerate();
         let give = |batch: Vec<u8>, rows| {
-            ensure!(checked.next() == Some(&xxh3_128(&batch)), CHANGED);
-            give(batch, rows)
+            let next = checked.next().filter(|it| *it.1 == xxh3_128(&batch));
+            give(self.unlinks.fold(next.context(CHANGED)?.0, batch, columns)?, rows)
         };
         let progress = ProgressBar::hidden();
         if let Some(mapping) = &columns.mapping {
@@ -293,7 +328,8 @@ fn read(
         let (header, ending) = table::read(file, &columns.wanted, progress, &mut batcher)?;
         return Ok((header, ending, batcher.finish()?));
     };
-    let rows = &mut keying.rows(path, &mut batcher)?;
+    let folders = Folders::of(path);
+    let rows = &mut keying.rows((path, &folders), &columns.wanted, &mut batcher)?;
     let (mut header, ending) = table::read(file, &columns.wanted, progress, rows)?;
     // What it lacks has no default to speak of, and all the files of a source are of one family.
     header.positions.retain(Option::is_some);

@@ -26,6 +26,7 @@ pub struct Columns {
     pub(super) prefixes: Vec<Option<String>>,
     /// Those kinds, and the cluster's.
     pub(super) kinds: Vec<String>,
+    pub(super) has_numeric_ids: bool,
     /// The user's word that even a very large sum counts changes.
     pub allows_large_sums: bool,
 }
@@ -94,6 +95,7 @@ impl Columns {
             input_name: input_name.into(),
             prefixes: vec![None; input.columns().len()],
             kinds: Vec::new(),
+            has_numeric_ids: false,
             input,
             wanted: wanted.allowing(&vouched),
             vouched,
@@ -174,6 +176,7 @@ impl Columns {
         let kinds = by_column(&self.input_name, &self.input, "--kinds", "KIND", kinds)?;
         self.kinds =
             kinds.iter().flatten().map(|&it| it.into()).chain(ids.kinds().to_vec()).collect();
+        self.has_numeric_ids = ids.are_numbers();
         self.prefixes = kinds.into_iter().map(|kind| kind.map(|it| format!("{it}:"))).collect();
         Ok(())
     }

@@ -147,7 +147,7 @@ impl Defaults {
             for folder in self.folders.0.iter().filter(|it| !self.vouched.has_column(&it.name)) {
                 let mut column = stand_in(0, &folder.name);
                 let is_doubt =
-                    missing.may_be_called(&folder.name) || column.is_contradicted_by(folder);
+                    missing.may_be_called(&folder.name) || column.is_contradicted_by(folder)?;
                 ensure!(!is_doubt, column.refusal());
             }
             for (at, name) in header.names.iter().enumerate() {
@@ -218,16 +218,17 @@ impl StandIn {
     }
 
     /// Whether the `folder` seems to give its rows the opposite of the default.
-    fn is_contradicted_by(&mut self, folder: &Partition) -> bool {
+    fn is_contradicted_by(&mut self, folder: &Partition) -> Result<bool> {
         if !self.fits(Value::Text(folder.value.as_bytes())) || !self.has_opposite {
-            return false;
+            return Ok(false);
         }
         // One character says little: `region=0` is no verdict, as `region=2` beside it shows.
-        folder.value.len() > 1
+        Ok(folder.value.len() > 1
             || !has_word(COUNTERS, folder.name.as_bytes())
                 && folder
-                    .values_beside()
-                    .all(|it| self.fits(Value::Text(it.as_bytes())) && !self.is_varied)
+                    .values_beside()?
+                    .iter()
+                    .all(|it| self.fits(Value::Text(it.as_bytes())) && !self.is_varied))
     }
 
     fn refusal(&self) -> Error {

@@ -14,6 +14,9 @@ use crate::client::{Batch, Bookmark, Client};
 /// A version's digits are those of its era, then six for its file, and ten for its row.
 const ROWS_OF_A_FILE: u128 = 10u128.pow(10);
 
+/// How the names of their bookmarks begin.
+pub(super) const ERA: &str = "era";
+
 pub struct Era {
     input: &'static str,
     source: String,
@@ -25,7 +28,7 @@ pub struct Era {
 impl Era {
     pub const MOST_FILES: usize = 1_000_000;
 
-    /// It is no less than the time in microseconds, since an export takes versions to a new cluster, but no bookmark.
+    /// It is no less than the time in microseconds, since an earlier release's export has versions, but no era.
     pub async fn next(client: &Client, input: &'static str, source: &str) -> Result<Self> {
         // Loads that had read the clock first would all choose the number after a quicker one's.
         let last = number_in(&bookmark(client, input, source).await?)?;
@@ -85,10 +88,10 @@ pub(super) fn bookmark_name(what: &str, input: &str, source: &str) -> String {
 }
 
 async fn bookmark(client: &Client, input: &str, source: &str) -> Result<Bookmark> {
-    Ok(client.bookmark(&bookmark_name("era", input, source)).await?)
+    Ok(client.bookmark(&bookmark_name(ERA, input, source)).await?)
 }
 
-fn number_in(bookmark: &Bookmark) -> Result<u64> {
+pub(super) fn number_in(bookmark: &Bookmark) -> Result<u64> {
     let number = bookmark.value.split(' ').next().filter(|it| !it.is_empty()).unwrap_or("0");
     number.parse().with_context(|| format!("the bookmark `{}` holds no era", bookmark.name))
 }

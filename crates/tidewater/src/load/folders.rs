@@ -5,8 +5,9 @@ use std::path::{Component, Path, PathBuf};
 use anyhow::{Result, ensure};
 use percent_encoding::percent_decode_str;
 
-use super::bucket::SCHEME;
-use crate::rows::{Malformed, OtherColumn, Value, Vouched};
+use super::bucket::url_of;
+use super::sources::names_in;
+use crate::rows::{Malformed, OtherColumn, Value, Vouched, Wanted};
 
 /// The value of a folder whose rows have a null there.
 const NULL: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -38,6 +39,20 @@ impl Folders {
         Ok(Some(if value == NULL { Value::Null } else { Value::Text(value.as_bytes()) }))
     }
 
+    /// Fails if one has a name that a column may not have, unless it is `wanted`.
+    pub fn refuse_names(&self, wanted: &Wanted) -> Result<()> {
+        let is_wanted = |name: &str| {
+            wanted.columns.iter().flat_map(|it| &it.names).any(|it| it.eq_ignore_ascii_case(name))
+        };
+        for (name, why) in wanted.refused.iter().filter(|it| !is_wanted(&it.0)) {
+            ensure!(
+                self.value_of(name)?.is_none(),
+                "its folders give it a column `{name}`, but {why}"
+            );
+        }
+        Ok(())
+    }
+
     /// Fails if one that is not `read` says that all its rows are deleted.
     pub fn judge(&self, read: &[String], vouched: &Vouched) -> Result<(), Malformed> {
         let mut unread =
@@ -59,16 +74,15 @@ impl Partition {
     }
 
     /// The column's values in the folders beside this one.
-    pub fn values_beside(&self) -> impl Iterator<Item = String> {
-        let beside = self.parent.read_dir().into_iter().flatten().flatten().map(|it| it.path());
-        let beside = beside.filter(|it| it.is_dir()).filter_map(|it| Self::of(&it));
-        beside.filter(|it| it.name == self.name).map(|it| it.value)
+    pub fn values_beside(&self) -> Result<Vec<String>> {
+        let beside = names_in(&self.parent)?.into_iter().filter_map(|it| Self::of(it.as_ref()));
+        Ok(beside.filter(|it| it.name == self.name).map(|it| it.value).collect())
     }
 }
 
 /// The path or URL, as it would be written in any working folder.
 pub fn whole_path(path: &Path) -> std::io::Result<PathBuf> {
-    match path.to_str().is_some_and(|it| it.starts_with(SCHEME)) {
+    match url_of(path).is_some() {
         true => Ok(path.into()),
         false => std::path::absolute(path),
     }

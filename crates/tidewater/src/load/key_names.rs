@@ -9,6 +9,8 @@ use super::keyed::KEYED_LINKS;
 use super::record::overwrite;
 use crate::client::Client;
 
+/// How the names of those bookmarks begin.
+pub(super) const KEY: &str = "key";
 /// So many characters always fit in a bookmark.
 const KEPT: usize = 64;
 
@@ -21,7 +23,7 @@ pub async fn claim_key(
 ) -> Result<()> {
     let names = Vec::from_iter(key.iter().map(|it| it.trim().to_lowercase())).join(",");
     let own = String::from_iter(names.chars().take(KEPT));
-    let name = bookmark_name("key", KEYED_LINKS, source);
+    let name = bookmark_name(KEY, KEYED_LINKS, source);
     let last = client.bookmark(&name).await?.value;
     if last == own {
         return Ok(());

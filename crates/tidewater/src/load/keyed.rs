@@ -9,7 +9,8 @@ use super::columnar::EachRow;
 use super::defaults::StandIns;
 use super::era::Era;
 use super::events::Sampler;
-use crate::rows::{Header, Malformed, Value, Vouched};
+use super::folders::Folders;
+use crate::rows::{Header, Malformed, Value, Vouched, Wanted};
 
 pub const KEYED_LINKS: &str = "keyed_links";
 /// Those of the input.
@@ -17,6 +18,7 @@ const COLUMNS: usize = 7;
 /// Those that are looked for in a file come in this order. The version's and the key's follow.
 pub const READ_AS_THEY_ARE: [&str; 4] = ["from", "to", "op", "until"];
 const OP: usize = 2;
+const UNTIL: usize = 3;
 
 /// How files' rows get their source, key and version.
 pub struct Keying {
@@ -39,6 +41,8 @@ pub struct KeyedRows<'a, E> {
     each: &'a mut E,
     /// One that has every column of the input.
     header: Header,
+    /// What folders give a file that has no `op` or no `until`.
+    given: [Value<'a>; 2],
     /// The version of the next row, unless a column gives that.
     next: u128,
     /// The last row's key and version, if they had to be written.
@@ -65,7 +69,17 @@ impl Keying {
         if let Versions::InOrder(era, _) = &self.version { Some(era) } else { None }
     }
 
-    pub fn rows<'a, E>(&'a self, path: &Path, each: &'a mut E) -> Result<KeyedRows<'a, E>> {
+    pub fn rows<'a, E>(
+        &'a self,
+        (path, folders): (&Path, &'a Folders),
+        wanted: &Wanted,
+        each: &'a mut E,
+    ) -> Result<KeyedRows<'a, E>> {
+        let given = |column: usize| {
+            wanted.columns[column].names.first().map_or(Ok(None), |it| folders.value_of(it))
+        };
+        let given =
+            [given(OP)?.unwrap_or(Value::Text(b"link")), given(UNTIL)?.unwrap_or(Value::Null)];
         let next = match &self.version {
             Versions::Column(_) => 0,
             Versions::InOrder(era, files) => era.first_version(
@@ -76,14 +90,14 @@ impl Keying {
             names: vec![String::new(); COLUMNS],
             positions: (0..COLUMNS).map(Some).collect(),
         };
-        Ok(KeyedRows { keying: self, each, header, next, texts: Default::default() })
+        Ok(KeyedRows { keying: self, each, header, given, next, texts: Default::default() })
     }
 
     /// The input's row. If the file has no column for its version, that is `next`.
     fn row<'a, 'v: 'a>(
         &'a self,
         (header, value): (&Header, &impl Fn(usize) -> Value<'v>),
-        (next, vouched): (u128, &Vouched),
+        (next, given, vouched): (u128, [Value<'a>; 2], &Vouched),
         (key, version): &'a mut (Vec<u8>, Vec<u8>),
     ) -> Result<[Value<'a>; COLUMNS], Malformed> {
         let key = match self.key[..] {
@@ -107,8 +121,9 @@ impl Keying {
                 Value::Text(version)
             }
         };
-        let op = header.positions[OP].map_or(Value::Text(b"link"), |_| value(OP));
-        Ok([Value::Text(self.source.as_bytes()), key, version, op, value(0), value(1), value(3)])
+        let op = header.positions[OP].map_or(given[0], |_| value(OP));
+        let until = header.positions[UNTIL].map_or(given[1], |_| value(UNTIL));
+        Ok([Value::Text(self.source.as_bytes()), key, version, op, value(0), value(1), until])
     }
 }
 
@@ -146,13 +161,16 @@ impl<E: EachRow> EachRow for KeyedRows<'_, E> {
     fn excuse<'a>(
         &self,
         doubt: Malformed,
-        _: &Header,
+        header: &Header,
         value: &impl Fn(usize) -> Value<'a>,
     ) -> Result<(), Malformed> {
-        match value(OP) {
-            Value::Text(op) if op.trim_ascii().eq_ignore_ascii_case(b"delete") => Ok(()),
-            _ => Err(doubt),
-        }
+        let mut texts = Default::default();
+        let row = self.keying.row(
+            (header, value),
+            (self.next, self.given, self.vouched()),
+            &mut texts,
+        )?;
+        self.each.excuse(doubt, &self.header, &|it| row[it])
     }
 
     fn others(&mut self) -> Option<&mut Sampler> {
@@ -169,7 +187,8 @@ impl<E: EachRow> EachRow for KeyedRows<'_, E> {
         let Value::Text(text) = value(column) else { return false };
         let (longer, mut texts) = ([text, more.as_bytes()].concat(), Default::default());
         let value = |it| if it == column { Value::Text(&longer) } else { value(it) };
-        let row = self.keying.row((header, &value), (self.next, self.vouched()), &mut texts);
+        let row =
+            self.keying.row((header, &value), (self.next, self.given, self.vouched()), &mut texts);
         row.is_ok_and(|row| self.each.takes_longer(&self.header, &|it| row[it], 0, ""))
     }
 
@@ -178,8 +197,11 @@ impl<E: EachRow> EachRow for KeyedRows<'_, E> {
         header: &Header,
         value: &impl Fn(usize) -> Value<'a>,
     ) -> Result<(), Malformed> {
-        let row =
-            self.keying.row((header, value), (self.next, self.each.vouched()), &mut self.texts)?;
+        let row = self.keying.row(
+            (header, value),
+            (self.next, self.given, self.each.vouched()),
+            &mut self.texts,
+        )?;
         self.each.take(&self.header, &|column| row[column])?;
         self.next += 1;
         Ok(())

@@ -1,8 +1,12 @@
 //! Telling that a file belongs to a lake table, whose log alone says which of its files and rows count.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 
 use anyhow::{Result, bail};
+
+use super::bucket::url_of;
+use super::sources::names_in;
 
 /// The folder that has a table's log, what the name of some file in it holds, and whose it is.
 const LOGS: [(&str, &str, &str); 6] = [
@@ -14,30 +18,37 @@ const LOGS: [(&str, &str, &str); 6] = [
     ("_spark_metadata", "", "a Spark stream's"),
 ];
 
-pub fn log_folders() -> impl Iterator<Item = &'static str> {
-    LOGS.iter().map(|it| it.0)
-}
-
-/// Fails if the file lies in such a table, as it was named or behind any links.
-pub fn refuse_lake_table(file: &Path) -> Result<()> {
-    let Ok(real) = file.canonicalize() else { return Ok(()) };
-    let named = std::path::absolute(file)?.parent().and_then(|it| it.canonicalize().ok());
-    for folder in real.ancestors().skip(1).chain(named.iter().flat_map(|it| it.ancestors())) {
-        let files = log_folders().flat_map(|it| folder.join(it).read_dir()).flatten().flatten();
-        files.into_iter().try_for_each(|it| refuse_log(&it.path().to_string_lossy()))?;
+/// Fails if one of the files lies in such a table, as it was named or behind any links. They are all that the file or
+/// folder `named` stands for.
+pub fn refuse_lake_tables(files: &[&Path], named: &Path) -> Result<()> {
+    let mut above = BTreeSet::new();
+    for file in files {
+        let mut names = file.iter().rev().map(|it| it.to_string_lossy());
+        if let Some((name, folder)) = names.next().zip(names.next()) {
+            refuse_log(file.ancestors().nth(2).unwrap_or(file), &folder, &name)?;
+        }
+        let parent = || std::path::absolute(file).ok()?.parent()?.canonicalize().ok();
+        above.extend(file.canonicalize().ok().and_then(|it| Some(it.parent()?.to_owned())));
+        above.extend(parent());
+    }
+    // A bucket has no links, and nothing above it.
+    let in_bucket = named.ancestors().skip(1).filter(|it| url_of(it).is_some());
+    for table in BTreeSet::from_iter(above.iter().flat_map(|it| it.ancestors()).chain(in_bucket)) {
+        for (log, ..) in LOGS {
+            names_in(&table.join(log))?.iter().try_for_each(|it| refuse_log(table, log, it))?;
+        }
     }
     Ok(())
 }
 
-/// Fails if the file at this `path` is part of a log.
-pub fn refuse_log(path: &str) -> Result<()> {
-    let mut names = path.rsplitn(3, '/');
-    let [name, folder, table] = [(); 3].map(|()| names.next().unwrap_or_default());
+/// Fails if a file of this `name`, in this `folder` of a `table`, is part of a log.
+fn refuse_log(table: &Path, folder: &str, name: &str) -> Result<()> {
     match LOGS.iter().find(|it| it.0 == folder && name.contains(it.1)) {
         None => Ok(()),
         Some((.., kind)) => bail!(
-            "`{table}/` is {kind} table, whose files may hold rows that have been deleted or replaced; \
-             have the table's own tools write its rows to another folder, and load that"
+            "`{}/` is {kind} table, whose files may hold rows that have been deleted or replaced; \
+             have the table's own tools write its rows to another folder, and load that",
+            table.display()
         ),
     }
 }

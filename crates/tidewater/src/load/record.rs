@@ -59,6 +59,9 @@ pub struct Record {
     /// then stays until the file is whole, so that every attempt knows this.
     #[serde(skip)]
     pub is_ordered: bool,
+    /// Whether this cluster was restored or salvaged from the one that took the file.
+    #[serde(skip)]
+    pub is_of_ancestor: bool,
 }
 
 /// What the cluster keeps of the files whose loads into one input have begun, by their keys.
@@ -109,13 +112,14 @@ impl Record {
         let record = client.bookmark(&format!("{RECORD}{}", file.key)).await?.json::<Self>()?;
         let (opening, cluster) =
             (file.opening.clone(), client.cluster().unwrap_or_default().to_owned());
-        if let Some((key, batches)) = file.with_overruled.as_ref().filter(|_| record.is_none())
+        if let Some((key, batches)) = file.former.as_ref().filter(|_| record.is_none())
             && let Some(whole) = client.bookmark(&format!("{RECORD}{key}")).await?.json::<Self>()?
             && whole.batches == *batches
             && (whole.cluster == cluster || whole.is_inherited(client).await?)
         {
             return Ok(Self {
                 opening,
+                is_of_ancestor: whole.cluster != cluster,
                 cluster,
                 rows: file.rows,
                 batches: file.batches(),
@@ -125,7 +129,7 @@ impl Record {
         let (mut old_epoch, mut is_ordered) = (None, false);
         if let Some(record) = record {
             if record.cluster == cluster || record.is_inherited(client).await? {
-                return Ok(Self { cluster, ..record });
+                return Ok(Self { is_of_ancestor: record.cluster != cluster, cluster, ..record });
             }
             let name = format!("{}{}-ordered", tidewater_server::ANCESTOR_BOOKMARK, record.cluster);
             old_epoch = Some(record.epoch);
@@ -143,6 +147,7 @@ impl Record {
             is_tentative: false,
             old_epoch,
             is_ordered,
+            is_of_ancestor: false,
         })
     }
 
@@ -241,7 +246,7 @@ fn is_of_input(name: &str, input: &str) -> bool {
 }
 
 /// Returns false if the bookmark is no longer as it was `found`.
-async fn replace(client: &Client, found: Bookmark, value: String) -> Result<bool> {
+pub(super) async fn replace(client: &Client, found: Bookmark, value: String) -> Result<bool> {
     match client.set_bookmark(&found.next(value)).await {
         Err(error) if error.code() == Some("conflict") => Ok(false),
         outcome => outcome.map(|()| true).context("cannot record the load's progress"),

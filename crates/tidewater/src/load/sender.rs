@@ -57,6 +57,8 @@ pub struct Saved {
     pub epoch: u64,
     /// Whether an earlier command had sent them all.
     pub was_loaded: bool,
+    /// Whether it sent them to a cluster that this one was made from.
+    pub is_of_ancestor: bool,
 }
 
 struct Unsaved {
@@ -106,7 +108,9 @@ impl Sender {
         }
         let record = Record::read(&self.client, file).await?;
         // After a salvage, a file may belong in an epoch of its own.
-        let keeps_order = self.columns.input.is_setting() || record.old_epoch.is_some();
+        let keeps_order = self.columns.input.is_setting()
+            || !file.unlinks.is_empty()
+            || record.old_epoch.is_some();
         if keeps_order {
             self.settle_all().await?;
         }
@@ -148,7 +152,9 @@ impl Sender {
             let Some((batch, rows)) = batches.recv().await else { break };
             if number >= first {
                 let begins_slice = self.slices.add(self.progress.position(), rows);
-                self.settle_down_to(if begins_slice { 0 } else { LANES - 1 }).await?;
+                // A row that overtook an earlier unlink would be cleared by it.
+                let must_wait = begins_slice || !file.unlinks.is_empty();
+                self.settle_down_to(if must_wait { 0 } else { LANES - 1 }).await?;
                 if begins_slice {
                     self.end_slice().await?;
                 }
@@ -186,9 +192,11 @@ impl Sender {
             let path = oldest.file.path.display().to_string();
             if oldest.batches.is_empty() {
                 oldest.lanes.iter().try_for_each(Lane::finish).context(path)?;
-                let Unsaved { file, record: Record { epoch, .. }, was_loaded, .. } = oldest;
+                let Unsaved {
+                    file, record: Record { epoch, is_of_ancestor, .. }, was_loaded, ..
+                } = oldest;
                 self.reached = self.reached.max((file.rows > 0).then_some(epoch));
-                self.flight.saved.push(Saved { epoch, was_loaded });
+                self.flight.saved.push(Saved { epoch, was_loaded, is_of_ancestor });
             } else {
                 self.settle_oldest(&mut oldest).await.context(path)?;
                 self.flight.unsaved.push_front(oldest);

@@ -1,8 +1,11 @@
 //! The files that a command names: by themselves, as a folder, or in a bucket.
+//!
+//! A folder and a bucket become one list of paths, in the order of their parts, before any rule looks at them.
 
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::BufRead;
+use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -11,7 +14,8 @@ use parking_lot::Mutex;
 use walkdir::WalkDir;
 
 use super::bucket::{self, Object};
-use super::lake::refuse_lake_table;
+use super::commits::refuse_uncommitted;
+use super::lake::refuse_lake_tables;
 use crate::rows::text_of;
 
 /// Even gzipped, a file with nothing in it is no longer than this.
@@ -45,7 +49,10 @@ impl Source {
         let (mut sources, mut skipped) = (Vec::new(), 0);
         for (place, name) in names.iter().enumerate() {
             let blame = || format!("nothing was sent, because of {}", name.display());
-            let (found, is_folder) = Self::under(name).with_context(blame)?;
+            let (mut found, is_folder) = Self::under(name).with_context(blame)?;
+            found.sort_by(|one, other| one.path.cmp(&other.path));
+            let paths = Vec::from_iter(found.iter().map(|it| &*it.path));
+            refuse_lake_tables(&paths, name).with_context(blame)?;
             let before = sources.len();
             for source in found {
                 let is_skipped = match is_folder {
@@ -65,6 +72,7 @@ impl Source {
             );
         }
         ensure!(!sources.is_empty(), "nothing was sent, because no file has anything in it");
+        refuse_uncommitted(&sources).context("nothing was sent")?;
         Ok((sources, skipped))
     }
 
@@ -87,9 +95,9 @@ impl Source {
         done.into_inner().into_values().collect()
     }
 
-    /// Also says whether `name` is a folder.
-    fn under(name: &Path) -> Result<(Vec<Self>, bool)> {
-        if let Some(url) = name.to_str().filter(|it| it.starts_with(bucket::SCHEME)) {
+    /// In no order. Also says whether `name` is a folder.
+    pub(super) fn under(name: &Path) -> Result<(Vec<Self>, bool)> {
+        if let Some(url) = bucket::url_of(name) {
             let (objects, is_folder) = bucket::list(url)?;
             let source = |it: Object| Self {
                 path: it.url().into(),
@@ -104,7 +112,7 @@ impl Source {
             return Ok((vec![Self::file(path)], false));
         }
         let mut files = Vec::new();
-        for entry in WalkDir::new(name).follow_links(true).sort_by_file_name() {
+        for entry in WalkDir::new(name).follow_links(true) {
             let entry = entry?;
             ensure!(entry.file_name() != UNFINISHED, unfinished());
             files.extend(entry.file_type().is_file().then(|| Self::file(entry.path())));
@@ -141,8 +149,22 @@ impl Source {
     pub fn open(&self) -> Result<File> {
         match &self.object {
             Some(object) => object.download(),
-            None => refuse_lake_table(&self.path).and_then(|()| Ok(File::open(&self.path)?)),
+            None => Ok(File::open(&self.path)?),
         }
+    }
+}
+
+/// The names of the files and folders right in a `folder`, on a disk or in a bucket. There are none if it is missing,
+/// or may not be read.
+pub(super) fn names_in(folder: &Path) -> Result<Vec<String>> {
+    if let Some(url) = bucket::url_of(folder) {
+        return bucket::names_in(url);
+    }
+    match Path::new(".").join(folder).read_dir() {
+        Err(it) if matches!(it.kind(), NotFound | NotADirectory | PermissionDenied) => {
+            Ok(Vec::new())
+        }
+        entries => entries?.map(|it| Ok(it?.file_name().to_string_lossy().into())).collect(),
     }
 }
 

@@ -13,7 +13,7 @@ use super::checked::CheckedFile;
 use super::closer::announcement_from;
 use super::columns::Columns;
 use super::settings::{Setting, Settings};
-use crate::client::{Client, Format};
+use crate::client::{Announcement, Client, Format};
 use crate::rows::{CsvReader, Wanted};
 
 const ADVICE: &str = "to set them again, load it with a new `--tag`";
@@ -59,16 +59,11 @@ impl<'a> Standing<'a> {
     }
 
     /// Fails unless the job still has what the skipped files set. It reads the output of the input's name.
-    pub async fn confirm(
-        mut self,
-        client: &Client,
-        columns: &Columns,
-        is_manual: bool,
-    ) -> Result<()> {
+    pub async fn confirm(mut self, client: &Client, columns: &Columns) -> Result<()> {
         self.0.retain(|_, it| it.skipped.is_some());
         let Some(any) = self.0.values().find_map(|it| it.skipped) else { return Ok(()) };
         let mut held = HashMap::default();
-        let read = read(client, columns, is_manual, |it| {
+        let read = read(client, columns, |it| {
             held.extend(self.0.contains_key(&it.key).then_some((it.key, it.row)));
         });
         read.await.with_context(|| {
@@ -91,15 +86,16 @@ impl<'a> Standing<'a> {
     }
 }
 
-/// Shows `each` setting that the job holds, as of the last epoch that closes without this command's help.
-async fn read(
-    client: &Client,
-    columns: &Columns,
-    is_manual: bool,
-    mut each: impl FnMut(Setting),
-) -> Result<()> {
-    let open = client.status().await?.open_epoch;
-    announcement_from(client, open.saturating_sub(is_manual.into())).await?;
+/// The last epoch that closes without this command's help.
+pub(super) async fn last_epoch(client: &Client) -> Result<Announcement> {
+    let status = client.status().await?;
+    let is_manual = status.epoch_every_ms.is_none();
+    announcement_from(client, status.open_epoch.saturating_sub(is_manual.into())).await
+}
+
+/// Shows `each` setting that the job holds as of that epoch.
+async fn read(client: &Client, columns: &Columns, mut each: impl FnMut(Setting)) -> Result<()> {
+    last_epoch(client).await?;
     let export = client.export(&columns.input_name, None, Format::Csv, tempfile::tempfile);
     let mut file = export.await?.output;
     file.rewind()?;

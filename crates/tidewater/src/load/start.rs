@@ -20,6 +20,8 @@ use crate::client::{self, Client};
 
 /// Loads leave a tenth of the cluster's bookmarks to other producers.
 const MOST_BOOKMARKS: usize = 90_000;
+/// So many files are marked at a time.
+pub const FILES_MARKED: usize = 2000;
 /// How many files are forgotten at a time, to make room.
 const FORGOTTEN_AT_ONCE: usize = 16;
 /// So many of the largest files are forgotten last, since a copy of one would do the most harm.
@@ -37,6 +39,8 @@ pub struct Start<'a> {
     pub has_tag: bool,
     /// Whether they hold events. Two files may well give the same sightings, and one is then enough.
     pub are_events: bool,
+    /// Whether they are the whole of a keyed source, so that no unfinished load of that matters any more.
+    pub replaces: bool,
 }
 
 /// A file that a new one may be a version of.
@@ -48,36 +52,105 @@ struct Other<'a> {
     events: Events,
 }
 
-impl Start<'_> {
-    /// Marks every file that has rows to send. Returns all the marks of these files.
-    pub async fn mark(&self) -> Result<Vec<Mark>> {
-        let keys = BTreeSet::from_iter(self.files.iter().map(|it| &it.key));
-        let mut earlier = Earlier::read(self.client, self.input).await?;
-        earlier.records.retain(|key, it| !(it.is_tentative && keys.contains(key)));
-        // Keyed rows may come twice, so a file's new load takes over from one that was left unfinished.
-        let are_keyed = self.input == KEYED_LINKS;
-        let is_of = |mark: &Mark, file: &CheckedFile| {
-            mark.key.starts_with(&file.family)
-                && Mark::new(&mark.key, &file.path).is_ok_and(|it| it == *mark)
-        };
-        let is_ours = |mark: &Mark| {
-            keys.contains(&mark.key) || are_keyed && self.files.iter().any(|it| is_of(mark, it))
-        };
-        let (mut ours, others): (Vec<_>, Vec<_>) =
-            Mark::all(self.client).await?.into_iter().partition(is_ours);
-        let records = Vec::from_iter(self.files.iter().map(|file| Record::read(self.client, file)));
+/// A load that has passed its checks. It marks and records its files a group at a time, so any number of them fit.
+pub struct Started<'a> {
+    start: Start<'a>,
+    /// What the checks found, until the first group is recorded.
+    earlier: Option<Earlier>,
+    /// Those that it is to clear. There is always one, from its first row to its last.
+    pub marks: Vec<Mark>,
+    others: Vec<Mark>,
+}
+
+/// The files of a group that have rows to send.
+pub struct Unfinished<'a> {
+    /// The place of the group's first file.
+    first: usize,
+    files: Vec<(&'a CheckedFile, Mark, Record)>,
+}
+
+impl<'a> Started<'a> {
+    /// Those of the group that begins with the file at the place `first`. It writes nothing.
+    pub async fn unfinished(&self, first: usize) -> Result<Unfinished<'a>> {
+        let Start { client, files, at, .. } = self.start;
+        let group = files[first..].iter().take(FILES_MARKED);
+        let records = Vec::from_iter(group.clone().map(|file| Record::read(client, file)));
         let records: Vec<_> = stream::iter(records).buffered(FILES_AT_ONCE).try_collect().await?;
-        let mut unfinished = Vec::new();
-        for (file, mut record) in self.files.iter().zip(records) {
-            record.is_tentative = !self.allows_overlap
+        let mut files = Vec::new();
+        for (file, record) in group.zip(records).filter(|(file, it)| it.batches < file.batches()) {
+            files.push((&**file, Mark::new(&file.mark_key, &file.path)?, record));
+        }
+        // A load that has finished may be run again with a time that has long passed.
+        if !files.is_empty() {
+            client.check_close_at(at).await.context("nothing was sent, because of `--at`")?;
+        }
+        Ok(Unfinished { first, files })
+    }
+
+    /// Marks and records them. All earlier files must be saved, and give up their marks.
+    pub async fn mark(&mut self, Unfinished { first, mut files }: Unfinished<'_>) -> Result<()> {
+        let (start, client) = (&self.start, self.start.client);
+        let earlier = match self.earlier.take() {
+            _ if files.is_empty() => return Ok(()),
+            Some(earlier) => earlier,
+            None => start.earlier().await?,
+        };
+        for (file, _, record) in &mut files {
+            record.is_tentative = !start.allows_overlap
                 && record.batches == 0
                 && !earlier.records.contains_key(&file.key);
-            let mark = Mark::new(&file.key, &file.path)?;
+        }
+        let (group, later) =
+            start.files[first..].split_at(FILES_MARKED.min(start.files.len() - first));
+        let in_use = keys(group).into_iter().chain(self.others.iter().map(|it| &*it.key)).collect();
+        let (mut room, resumed) = (Room::new(&earlier, &in_use, &keys(later)), self.marks.len());
+        let mut held = BTreeSet::from_iter(self.marks.iter().map(|it| it.key.clone()));
+        for some in files.chunks(FILES_AT_ONCE) {
+            let remembered = room.remember(client, some).await;
+            self.marks.extend(
+                some.iter().map(|it| it.1.clone()).filter(|it| held.insert(it.key.clone())),
+            );
+            // Running this again would not help, so no epoch is to wait for that.
+            if remembered.as_ref().is_err_and(is_full) {
+                Mark::clear_all(client, &self.marks[resumed..]).await?;
+            }
+            remembered?;
+        }
+        let new = files.iter().filter(|it| it.2.is_tentative).map(|it| (&it.1.key, &it.1));
+        start.refuse_rivals(group, BTreeMap::from_iter(new).into_values().collect()).await?;
+        let needed = BTreeSet::from_iter(start.files[first..].iter().map(|it| &it.mark_key));
+        let done = Vec::from_iter(self.marks.extract_if(.., |it| !needed.contains(&it.key)));
+        Mark::clear_all(client, &done).await
+    }
+}
+
+impl<'a> Start<'a> {
+    /// Refuses files in doubt, and finds the marks that earlier runs have left. It writes nothing.
+    pub async fn check(self) -> Result<Started<'a>> {
+        let earlier = self.earlier().await?;
+        let (mut keys, mut families) = (BTreeSet::new(), BTreeSet::new());
+        for file in self.files {
+            keys.extend(file.mark_keys());
+            families.insert((&*file.family, Mark::new("", &file.path)?.path));
+        }
+        // Keyed rows may come twice, so a file's new load takes over from one that was left unfinished.
+        let are_keyed = self.input == KEYED_LINKS;
+        let is_taken_over = |mark: &Mark| {
+            let family = self.files.first().and_then(|it| mark.key.get(..it.family.len()));
+            family.is_some_and(|family| {
+                families.contains(&(family, mark.path.clone()))
+                    || self.replaces && family == self.files[0].family
+            })
+        };
+        let is_ours = |mark: &Mark| keys.contains(&mark.key) || are_keyed && is_taken_over(mark);
+        let (marks, others): (Vec<_>, Vec<_>) =
+            Mark::all(self.client).await?.into_iter().partition(is_ours);
+        let rivals = others.iter().filter(|it| it.is_of(self.input)).map(|it| &it.path);
+        let (rivals, resumed) =
+            (BTreeSet::from_iter(rivals), BTreeSet::from_iter(marks.iter().map(|it| &it.key)));
+        for file in self.files.iter().filter(|_| !are_keyed) {
             ensure!(
-                are_keyed
-                    || !others
-                        .iter()
-                        .any(|other| other.is_of(self.input) && other.path == mark.path),
+                !rivals.contains(&Mark::new("", &file.path)?.path),
                 "a load of {} is unfinished, and had other rows or flags, so this one could apply rows \
                  twice; finish it with the file as it was, or end it with `load --abandon` and \
                  `--input {}`",
@@ -85,27 +158,18 @@ impl Start<'_> {
                 self.input
             );
             if let Some(loaded) = earlier.records.get(&file.key)
-                && !are_keyed
                 && loaded.batches == file.batches()
-                && !ours.iter().any(|it| it.key == file.key)
+                && !resumed.contains(&file.key)
             {
                 refuse_other_contents(file, loaded)?;
-            }
-            if record.batches < file.batches() {
-                unfinished.push((&**file, mark, record));
             }
         }
         if !self.are_events && !are_keyed {
             self.refuse_twins()?;
         }
         if !self.allows_overlap {
-            self.refuse_versions(&earlier)?;
+            self.refuse_versions(self.files, &earlier)?;
             self.refuse_extracts(&earlier).await?;
-        }
-        // A load that has finished may be run again with a time that has long passed.
-        if !unfinished.is_empty() {
-            let checked = self.client.check_close_at(self.at).await;
-            checked.context("nothing was sent, because of `--at`")?;
         }
         for other in &others {
             eprintln!(
@@ -113,30 +177,19 @@ impl Start<'_> {
                 other.path.escape_debug()
             );
         }
+        Ok(Started { start: self, earlier: Some(earlier), marks, others })
+    }
 
-        let is_in_use = |key: &String| keys.contains(key) || others.iter().any(|it| it.key == *key);
-        let (mut room, resumed) = (Room::new(&earlier, is_in_use), ours.len());
-        for some in unfinished.chunks(FILES_AT_ONCE) {
-            let remembered = room.remember(self.client, some).await;
-            for (_, mark, _) in some {
-                if !ours[..resumed].iter().any(|it| it.key == mark.key) {
-                    ours.push(mark.clone());
-                }
-            }
-            // Running this again would not help, so no epoch is to wait for that.
-            if remembered.as_ref().is_err_and(is_full) {
-                Mark::clear_all(self.client, &ours[resumed..]).await?;
-            }
-            remembered?;
-        }
-        let new = unfinished.iter().filter(|it| it.2.is_tentative).map(|it| (&it.1.key, &it.1));
-        self.refuse_rivals(BTreeMap::from_iter(new).into_values().collect()).await?;
-        Ok(ours)
+    /// A tentative record of one of its own files counts for nothing.
+    async fn earlier(&self) -> Result<Earlier> {
+        let (mut earlier, keys) = (Earlier::read(self.client, self.input).await?, keys(self.files));
+        earlier.records.retain(|key, it| !(it.is_tentative && keys.contains(&**key)));
+        Ok(earlier)
     }
 
     /// Of two loads that begin together, at least one finds the other once it has recorded its `new` files. A record is
     /// confirmed only if it has stood since before that search, and then no twin of the load can withdraw it.
-    async fn refuse_rivals(&self, new: Vec<&Mark>) -> Result<()> {
+    async fn refuse_rivals(&self, group: &[Arc<CheckedFile>], new: Vec<&Mark>) -> Result<()> {
         let read = async |mark: &'_ Mark| {
             anyhow::Ok(Tentative::read(self.client, &mark.key).await?.map(|it| (mark.clone(), it)))
         };
@@ -148,7 +201,7 @@ impl Start<'_> {
         }
         let mut others = Earlier::read(self.client, self.input).await?;
         found.iter().for_each(|it| _ = others.records.remove(&it.0.key));
-        if let Err(why) = self.refuse_versions(&others) {
+        if let Err(why) = self.refuse_versions(group, &others) {
             for (mark, record) in found {
                 if record.withdraw(self.client).await? {
                     mark.clear(self.client).await?;
@@ -203,8 +256,8 @@ impl Start<'_> {
     }
 
     /// Two versions of a file have different ids, so the rows that they share would be applied twice.
-    fn refuse_versions(&self, earlier: &Earlier) -> Result<()> {
-        let new = || self.files.iter().filter(|it| !earlier.records.contains_key(&it.key));
+    fn refuse_versions(&self, files: &[Arc<CheckedFile>], earlier: &Earlier) -> Result<()> {
+        let new = || files.iter().filter(|it| !earlier.records.contains_key(&it.key));
         let loaded = earlier.records.iter().map(|(key, record)| Other {
             name: format!("an earlier load of {} rows", record.rows),
             key,
@@ -228,8 +281,8 @@ impl Start<'_> {
                 .chain(other.events.hashes())
                 .for_each(|hash| by_hash.entry(hash).or_default().push(place));
         }
-        // A load records all its files before it sends any, and may have been killed among those.
-        let ours = BTreeSet::from_iter(self.files.iter().map(|it| &*it.key));
+        // A load records a group of files before it sends any, and may have been killed among those.
+        let ours = keys(self.files);
         let is_of_another_load = |key: &str| {
             earlier.records.get(key).is_some_and(|it| it.batches > 0 || !ours.contains(key))
         };
@@ -265,6 +318,10 @@ impl Start<'_> {
     }
 }
 
+fn keys(files: &[Arc<CheckedFile>]) -> BTreeSet<&str> {
+    files.iter().map(|it| &*it.key).collect()
+}
+
 /// A file would be skipped for its id, though its other columns may show it to be about other events.
 fn refuse_other_contents(file: &CheckedFile, record: &Record) -> Result<()> {
     ensure!(
@@ -293,11 +350,14 @@ struct Room<'a> {
 }
 
 impl<'a> Room<'a> {
-    fn new(earlier: &'a Earlier, is_in_use: impl Fn(&String) -> bool) -> Self {
-        let mut spare = Vec::from_iter(earlier.records.iter().filter(|it| !is_in_use(it.0)));
+    /// Files that the load will come to `later` go last, since it would send them again.
+    fn new(earlier: &'a Earlier, in_use: &BTreeSet<&str>, later: &BTreeSet<&str>) -> Self {
+        let mut spare =
+            Vec::from_iter(earlier.records.iter().filter(|it| !in_use.contains(&**it.0)));
         spare.sort_by_key(|(_, record)| std::cmp::Reverse((record.rows, record.epoch)));
         let largest = LARGEST_KEPT.min(spare.len());
         spare[largest..].sort_by_key(|(_, record)| std::cmp::Reverse(record.epoch));
+        spare.sort_by_key(|(key, _)| !later.contains(key.as_str()));
         Self { taken: earlier.bookmarks, spare: spare.into_iter().map(|it| &**it.0).collect() }
     }
 

@@ -1,0 +1,177 @@
+"""`load` succeeds only if its rows are in force, in their order, whatever came before."""
+
+import json
+import random
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import tidewater
+from loader import PROGRAM, Loader
+from test_load_once import refusing
+
+FAR = "2090-01-01T00:00:00Z"
+BY_ID = ("--key", "id", "--source", "cards")
+LOG = ("--input", "pair_changes")
+
+
+@pytest.fixture
+def node(tmp_path: Path) -> Iterator[Loader]:
+    with (loader := Loader(tmp_path)).client:
+        yield loader
+
+
+def pairs(node: Loader, output: str) -> list[tuple[int, ...]]:
+    rows = node.client.export(output, node.finish().epoch).to_pylist()
+    return sorted(tuple(sorted((it["from"], it["to"]))) for it in rows if it["from"] is not None)
+
+
+def bookmarks(node: Loader, prefix: str) -> list[dict[str, object]]:
+    return list(node.client.get(f"/v1/bookmarks?prefix={prefix}")["bookmarks"])
+
+
+def unlink(node: Loader) -> None:
+    node.client.send([(7, 9)], input="unlinks")
+    node.finish()
+
+
+def test_a_later_event_of_an_unlinked_pair_links_it_again_and_an_old_one_does_not(node: Loader) -> None:
+    mapping = "--link", "customer=device"
+    node.write("events/monday.csv", "payment,customer,device\n1,7,9\n")
+    node.load("events", *mapping)
+    unlink(node)
+    assert "loaded already" in node.load("events", *mapping)
+    assert pairs(node, "sightings") == []
+    node.write("events/tuesday.csv", "payment,customer,device\n2,7,9\n")
+    node.load("events", *mapping)
+    assert pairs(node, "sightings") == [(7, 9)]
+
+
+def test_events_that_release_0_6_recorded_are_still_known(node: Loader) -> None:
+    record = {"opening": "", "rows": 1, "cluster": node.client.status()["cluster"], "batches": 1, "epoch": 0}
+    node.finish()
+    name = "load-141a0e08aeff93a3ca7ec257ee701b84f129f565066c4a69@sightings"
+    query = f"name={name}&version=1&value={json.dumps(record, separators=(',', ':'))}"
+    assert node.request("POST", f"/v1/bookmarks?{query}").status == 200
+    node.write("events/monday.csv", "payment,customer,device\n1,7,9\n")
+    assert "loaded already" in node.load("events", "--link", "customer=device")
+    assert pairs(node, "sightings") == []
+
+
+@pytest.mark.parametrize(
+    ("name", "text"), [("unlinks", "from,to\n9,007\n"), ("pair_changes", "op,from,to,until\nunlink,7,9,\n")]
+)
+def test_a_second_unlink_of_a_pair_is_refused_once_it_has_been_linked_again(node: Loader, name: str, text: str) -> None:
+    node.write("fixes/a.csv", text)
+    for tag, (link, row) in enumerate([("links", (7, 9, 1)), ("sightings", (7, 9, FAR))]):
+        words = "fixes", "--input", name, "--tag", str(tag)
+        node.load(*words)
+        assert "loaded already" in node.load(*words)
+        node.client.send([row], input=link)
+        node.finish()
+        node.refuse("would now change the link between", *words)
+        node.load(*words[:-1], f"again-{tag}")
+        assert pairs(node, link) == []
+
+
+@pytest.mark.parametrize(("name", "text"), [("links", "from,to\n7,9\n"), ("sightings", f"from,to,until\n7,9,{FAR}\n")])
+def test_a_skipped_file_whose_link_has_gone_is_refused(node: Loader, name: str, text: str) -> None:
+    words = node.write("a.csv", text), "--input", name
+    node.load(*words)
+    assert "loaded already" in node.load(*words)
+    unlink(node)
+    node.refuse("with a new `--tag`", *words)
+
+
+def test_a_skipped_removal_is_refused_only_if_its_pair_has_changed_since(node: Loader) -> None:
+    node.client.send([(7, 9, 1), (7, 9, 1), (1, 2, 1)])
+    node.load(node.write("a.csv", "from,to,delta\n7,9,-1\n1,2,-1\n"))
+    assert "loaded already" in node.load("a.csv")
+    node.client.send([(1, 2, 1)])
+    node.finish()
+    node.refuse("between `1` and `2`", "a.csv")
+
+
+@pytest.mark.parametrize("epoch_rows", ["1", "1000000"])
+def test_a_log_of_pair_changes_gives_the_links_of_its_order_however_it_is_cut(node: Loader, epoch_rows: str) -> None:
+    draw, sums, sighted, names = random.Random(1), dict[tuple[int, int], int](), set(), []
+    for name, rows in ("a.csv", 140_000), ("b.csv", 3000), ("c.csv", 3000):
+        lines = ["op,from,to,until\n"]
+        for op in draw.choices(["add", "add", "remove", "sight", "unlink"], k=rows):
+            pair = (low := draw.randrange(20_000), low + 1)
+            sums[pair] = 0 if op == "unlink" else sums.get(pair, 0) + {"add": 1, "remove": -1, "sight": 0}[op]
+            {"sight": sighted.add, "unlink": sighted.discard}.get(op, id)(pair)
+            one, other = draw.sample(pair, 2)
+            lines.append(f"{op},{one},{draw.choice(['', '0'])}{other},{FAR if op == 'sight' else ''}\n")
+        names.append(node.write(name, "".join(lines)))
+    node.load(*names, *LOG, "--epoch-rows", epoch_rows, "--allow-overlap")
+    assert node.rows() == sorted((*pair, it) for pair, it in sums.items() if it)
+    assert pairs(node, "sightings") == sorted(sighted)
+
+
+def test_a_folder_of_pair_changes_is_refused_if_its_files_order_matters(node: Loader) -> None:
+    node.write("log/a.csv", "op,from,to,until\nadd,1,2,\nadd,3,4,\n")
+    node.write("log/b.csv", "op,from,to,until\nunlink,2,1,\n")
+    node.refuse("no order", "log", *LOG)
+    node.write("log/b.csv", "op,from,to,until\nunlink,5,6,\n")
+    node.load("log", *LOG)
+    assert pairs(node, "links") == [(1, 2), (3, 4)]
+
+
+@pytest.mark.parametrize("kind", ["csv", "parquet"])
+def test_a_copy_of_a_keyed_source_knows_its_versions_and_its_keys_columns(node: Loader, kind: str) -> None:
+    rows = [{"id": 1, "other": 2, "from": 7, "to": 9}]
+    node.load(node.write("a.csv", "id,other,from,to\n1,2,7,8\n"), *BY_ID)
+    (era,) = bookmarks(node, "era-")
+    ahead = f"name={era['name']}&version=2&value=9000000000000000+0"
+    assert node.request("POST", f"/v1/bookmarks?{ahead}").status == 200
+    node.load("a.csv", *BY_ID)
+    with (new := Loader(node.folder / "new")).client:
+        for name in "keyed_links", "keyed_horizons":
+            assert node.run("export", name, "--out", f"new/{name}.{kind}").returncode == 0
+            new.load(f"{name}.{kind}", "--input", "keyed_links")
+        new.write("b.csv", "id,other,from,to\n1,2,7,9\n")
+        new.refuse("no versions of its own", "b.csv", *BY_ID, "--version", "other")
+        new.refuse("has the key `id`", "b.csv", "--key", "other", "--source", "cards")
+        with pytest.raises(tidewater.Refused, match="no versions of its own"):
+            new.client.send_keyed(rows, source="cards", key="id", version="other")
+        with pytest.raises(tidewater.Refused, match="has the key `id`"):
+            new.client.send_keyed(rows, source="cards", key="other")
+        new.load("b.csv", *BY_ID)
+        assert pairs(new, "keyed_links") == [(7, 9)]
+
+
+@pytest.mark.parametrize("is_replaced", [False, True])
+def test_a_failed_keyed_load_is_finished_from_any_folder(node: Loader, is_replaced: bool) -> None:
+    with refusing(node, 403, "forbidden", lambda method, _: method == "PUT"):
+        node.refuse("unfinished", node.write("a.csv", text := "id,from,to\n1,1,2\n"), *BY_ID)
+    node.address = node.client.addresses[0]
+    node.load(node.write("other.csv", "id,from,to\n1,3,4\n"), *BY_ID)
+    assert node.finish().loading
+    node.load(*(["other.csv", "--replace"] if is_replaced else [node.write("elsewhere/b.csv", text)]), *BY_ID)
+    assert not node.finish().loading
+
+
+def test_a_refused_keyed_load_leaves_its_source_as_it_was(node: Loader) -> None:
+    node.write("a.csv", "id,seq,from,to\n1,1,1,2\n")
+    node.refuse("`--at`", "a.csv", "--key", "seq", "--source", "cards", "--at", "March")
+    node.load("a.csv", *BY_ID, "--version", "seq")
+
+
+def test_a_folder_of_many_files_is_marked_and_recorded_a_part_at_a_time(node: Loader) -> None:
+    def count(prefix: str) -> int:
+        return len(bookmarks(node, prefix))
+
+    for it in range(2003):
+        node.write(f"many/{it:04}.csv", f"from,to\n{2 * it},{2 * it + 1}\n")
+    # Its lines fill the pipe, so it cannot reach the last file before that has changed.
+    words = [PROGRAM, "load", "many", "--json", "--to", node.address]
+    with subprocess.Popen(words, cwd=node.folder, stdout=subprocess.PIPE, pipesize=4096) as load:
+        assert load.stdout and load.stdout.readline()
+        node.write("many/2002.csv", "from,to\n1,1\n")
+        load.stdout.read()
+    assert (load.returncode, count("loading-"), node.finish().loading) == (1, 3, True)
+    node.write("many/2002.csv", "from,to\n4004,4005\n")
+    node.load("many")
+    assert (node.rows(), count("loading-")) == ([(2 * it, 2 * it + 1, 1) for it in range(2003)], 0)

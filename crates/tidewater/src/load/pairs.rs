@@ -1,0 +1,179 @@
+//! What the rows of the rings job's inputs do to pairs, and the order that a log of them needs.
+//!
+//! Within an epoch an unlink comes before the other rows, and a load cuts its epochs by the clock. So **a file sends no
+//! row that a later unlink of its own clears,** and one that clears an earlier file's rows begins in a later epoch.
+
+use std::sync::Arc;
+
+use anyhow::{Context, Result, ensure};
+use foldhash::{HashMap, HashSet};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
+
+use super::batches::write_field;
+use super::checked::CheckedFile;
+use super::columns::Columns;
+use crate::Timestamp;
+use crate::rows::{CsvReader, CsvRow, Value, Wanted};
+
+/// The inputs whose rows change pairs, each with its columns.
+const INPUTS: [(&str, &[&str]); 4] = [
+    ("links", &["from", "to", "delta"]),
+    ("sightings", &["from", "to", "until"]),
+    (UNLINKS, &["from", "to"]),
+    (LOG, &["op", "from", "to", "until"]),
+];
+const UNLINKS: &str = "unlinks";
+/// The one that mixes them.
+const LOG: &str = "pair_changes";
+
+pub struct Change<'a> {
+    /// As the job spells them, in the order of their bytes.
+    pub ids: [&'a [u8]; 2],
+    /// A hash of those.
+    pub pair: u128,
+    pub op: Op,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Op {
+    Add(i64),
+    Sight(Timestamp),
+    Unlink,
+}
+
+/// Where a log's unlinks are.
+#[derive(Default)]
+pub struct Unlinks {
+    /// For each pair, the batch and the row of its last.
+    last: HashMap<u128, (usize, usize)>,
+}
+
+pub fn changes_pairs(columns: &Columns) -> bool {
+    INPUTS.contains(&(&*columns.input_name, columns.input.columns()))
+}
+
+pub fn has_unlinks(file: &CheckedFile, columns: &Columns) -> bool {
+    !file.unlinks.is_empty() || columns.input_name == UNLINKS && changes_pairs(columns)
+}
+
+/// Reads a file again, and shows `each` change that it sends.
+pub fn each_change(
+    file: &CheckedFile,
+    columns: &Columns,
+    mut each: impl FnMut(Change),
+) -> Result<()> {
+    let read = file.read(columns, |batch, _| {
+        each_row(&batch, columns, |row| Change::of(row, columns).map(&mut each))
+    });
+    read.with_context(|| file.path.display().to_string())
+}
+
+/// Shows `each` row of a `batch` that was written for this input.
+pub fn each_row(
+    batch: &[u8],
+    columns: &Columns,
+    mut each: impl FnMut(&CsvRow) -> Result<()>,
+) -> Result<()> {
+    let mut reader = CsvReader::new(batch, &Wanted::named(columns.input.columns()), None)?;
+    while reader.advance()? {
+        each(reader.row())?;
+    }
+    Ok(())
+}
+
+impl<'a> Change<'a> {
+    fn of(row: &'a CsvRow, columns: &Columns) -> Result<Self> {
+        let field = |name| {
+            let place = columns.input.columns().iter().position(|it| *it == name);
+            place.map(|it| row.field(it))
+        };
+        let op = match (field("op").map(<[u8]>::trim_ascii), field("delta"), field("until")) {
+            (Some(b"add"), ..) => Op::Add(1),
+            (Some(b"remove"), ..) => Op::Add(-1),
+            (Some(b"unlink"), ..) | (_, None, None) => Op::Unlink,
+            (_, Some(delta), _) => Op::Add(str::from_utf8(delta)?.trim().parse()?),
+            (_, _, Some(until)) => Op::Sight(Value::Text(until).time().context("it has no time")?),
+        };
+        let mut ids = ["from", "to"].map(|it| field(it).unwrap_or_default());
+        if columns.has_numeric_ids {
+            ids = ids.map(|id| {
+                let id = id.trim_ascii();
+                let zeros = id.iter().take_while(|it| b"+0".contains(it)).count();
+                &id[zeros.min(id.len().saturating_sub(1))..]
+            });
+        }
+        ids.sort_unstable();
+        Ok(Self { ids, pair: xxh3_128_with_seed(ids[0], xxh3_64(ids[1])), op })
+    }
+}
+
+impl Unlinks {
+    pub fn is_empty(&self) -> bool {
+        self.last.is_empty()
+    }
+
+    /// Takes the file's batch of this `number`.
+    pub fn add(&mut self, number: usize, batch: &[u8], columns: &Columns) -> Result<()> {
+        let is_log = columns.input_name == LOG && changes_pairs(columns);
+        if !is_log || memchr::memmem::find(batch, b"unlink").is_none() {
+            return Ok(());
+        }
+        let mut place = 0;
+        each_row(batch, columns, |row| {
+            let Change { pair, op, .. } = Change::of(row, columns)?;
+            self.last.extend((op == Op::Unlink).then_some((pair, (number, place))));
+            place += 1;
+            Ok(())
+        })
+    }
+
+    /// That batch without the rows that a later unlink clears.
+    pub fn fold(&self, number: usize, batch: Vec<u8>, columns: &Columns) -> Result<Vec<u8>> {
+        if self.is_empty() {
+            return Ok(batch);
+        }
+        let (mut kept, mut place) = ((columns.input.columns().join(",") + "\n").into_bytes(), 0);
+        each_row(&batch, columns, |row| {
+            let Change { pair, op, .. } = Change::of(row, columns)?;
+            if op == Op::Unlink || self.last.get(&pair).is_none_or(|&it| it < (number, place)) {
+                for at in 0..row.fields() {
+                    write_field(&mut kept, Value::Text(row.field(at)));
+                    kept.push(if at + 1 < row.fields() { b',' } else { b'\n' });
+                }
+            }
+            place += 1;
+            Ok(())
+        })?;
+        Ok(kept)
+    }
+
+    /// The places of the `files` that clear a row of an earlier one. It fails if the result depends on the order of two
+    /// files of one folder.
+    pub fn clearing(files: &[Arc<CheckedFile>], columns: &Columns) -> Result<HashSet<usize>> {
+        let (mut places, mut clearing) =
+            (HashMap::<u128, Vec<usize>>::default(), HashSet::default());
+        for (place, file) in files.iter().enumerate().filter(|_| files.len() > 1) {
+            file.unlinks.last.keys().for_each(|&it| places.entry(it).or_default().push(place));
+        }
+        for (place, file) in files.iter().enumerate().filter(|_| !places.is_empty()) {
+            let mut others = HashSet::<usize>::default();
+            each_change(file, columns, |it| {
+                others.extend(
+                    places.get(&it.pair).into_iter().flatten().filter(|_| it.op != Op::Unlink),
+                );
+            })?;
+            for other in others.into_iter().filter(|&it| it != place) {
+                let folder = files[other].source.folder;
+                ensure!(
+                    folder.is_none() || folder != file.source.folder,
+                    "nothing was sent, because {} unlinks a pair that {} changes, and a folder's files have no \
+                     order; name the files in their order",
+                    files[other].path.display(),
+                    file.path.display()
+                );
+                clearing.extend((other > place).then_some(other));
+            }
+        }
+        Ok(clearing)
+    }
+}
