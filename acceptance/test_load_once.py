@@ -14,7 +14,7 @@ from urllib.parse import parse_qs, urlencode, urlsplit
 import pyarrow
 import pytest
 import urllib3
-from loader import PROGRAM, Loader, NotRefused, as_parquet
+from loader import PROGRAM, Loader, as_parquet
 
 EPOCHS_THAT_FORGET = 305
 
@@ -142,11 +142,11 @@ def test_exports_of_repeated_pairs_are_refused_unless_a_column_tells_them_apart(
     assert sum(row[2] for row in node.rows()) == 10_000
 
 
-@pytest.mark.xfail(strict=True, raises=NotRefused, reason="they look just like two parts of one table")
-def test_known_bug_overlapping_exports_of_bare_pairs_are_both_applied_by_one_command(node: Loader) -> None:
+def test_overlapping_exports_of_bare_pairs_are_refused_in_one_command_too(node: Loader) -> None:
     payments = random.Random(1).choices(range(500), k=7500)
     files = node.write("a.csv", links(payments[:5000])), node.write("b.csv", links(payments[2000:]))
-    node.refuse("nothing was sent", *files)
+    node.refuse("many of the same rows", *files)
+    node.load(*files, "--allow-overlap")
 
 
 def test_a_date_and_a_time_tell_rows_apart_together(node: Loader) -> None:
@@ -170,7 +170,9 @@ def test_a_days_payments_are_taken_after_a_long_history_of_the_same_pairs(node: 
 
 def test_a_load_that_failed_while_it_recorded_its_files_goes_on(node: Loader) -> None:
     payments = random.Random(1).choices(range(500), k=24_000)
-    parts = [node.write("a.csv", links(payments[:15_000])), node.write("b.csv", links(payments[15_000:21_000]))]
+    lines = [f"p{number},{pair},{pair + 1}\n" for number, pair in enumerate(payments)]
+    cuts = {"a.csv": lines[:15_000], "b.csv": lines[15_000:21_000]}
+    parts = [node.write(name, "payment,from,to\n" + "".join(some)) for name, some in cuts.items()]
     with refusing(node, 403, "forbidden", lambda method, _: method == "POST" and bool(bookmarks(node, "load-rows-"))):
         node.refuse("cannot record", *parts)
     node.address = node.client.addresses[0]
@@ -196,13 +198,23 @@ def test_a_small_extract_with_a_removal_is_refused(node: Loader) -> None:
     node.load(node.write("a.csv", links(range(5000)) + "7,8,-1\n"))
     for extract in "7,8,-1\n", "6,7,1\n7,8,1\n7,8,-1\n":
         node.refuse("may be a part of an earlier load", node.write("b.csv", links([]) + extract))
-    node.load(node.write("c.csv", links([6]) + "9,10,-1\n"))
+    node.load(node.write("c.csv", links([6]) + "9,10,-1\n"), "--new")
 
 
-@pytest.mark.xfail(strict=True, raises=NotRefused, reason="the job cannot say whether a removal has been applied")
-def test_known_bug_a_small_extract_is_applied_again_if_it_removes_a_pair_that_is_still_linked(node: Loader) -> None:
+def test_a_small_extract_is_refused_even_if_it_removes_a_pair_that_is_still_linked(node: Loader) -> None:
     node.load(node.write("a.csv", links([7, *range(5000)]) + "7,8,-1\n"))
-    node.refuse("nothing was sent", node.write("b.csv", links([7], "-1")))
+    node.refuse("give `--new`", node.write("b.csv", links([7], "-1")))
+    node.refuse("would add or remove no link", node.write("c.csv", links([8])), "--new")
+    node.load("b.csv", "--new")
+
+
+@pytest.mark.parametrize("rows", [1, 3, 50])
+def test_a_small_extract_is_refused_beside_its_whole_and_a_small_part_is_not(node: Loader, rows: int) -> None:
+    node.write("table/a.csv", links(range(100_000)))
+    node.write("table/b.csv", links(range(500, 500 + rows)))
+    node.refuse("b.csv may be a part of table/a.csv", "table")
+    node.write("table/b.csv", links(range(100_000, 100_000 + rows)))
+    node.load("table")
 
 
 def test_an_export_with_a_sum_of_over_a_million_is_loaded_on_the_users_word(node: Loader) -> None:
@@ -360,7 +372,8 @@ def test_a_cluster_that_is_full_of_bookmarks_forgets_old_files_or_is_left_unmark
         assert not node.finish().loading
         most = 5
         for account in *range(0, 12, 2), 0:
-            node.load(node.write("a.csv", links([account])))
+            node.load(node.write("a.csv", links([account])), "--allow-overlap" if account == 0 else "--new")
+        node.refuse("has forgotten", node.write("a.csv", links([20])))
     assert (node.rows(), node.finish().loading) == ([(it, it + 1, 1) for it in range(0, 12, 2)], False)
 
 

@@ -1,6 +1,6 @@
 //! `load`: files of any size into one of the job's inputs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -54,6 +54,9 @@ pub struct Load {
     /// A file's rows are loaded once under each tag. Give a new one to load the same rows again
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     tag: String,
+    /// The files are no part of a larger one that is loaded with them, or was before
+    #[arg(long)]
+    new: bool,
     /// All the rows are new, though many equal those of another file
     #[arg(long)]
     allow_overlap: bool,
@@ -190,9 +193,9 @@ impl Load {
         earlier: &Earlier,
         survey: Option<&Survey>,
     ) -> Result<Vec<Arc<CheckedFile>>> {
-        let loaded = Arc::new(earlier.sampled_rows());
+        let mut sought = Arc::new(earlier.sampled_rows());
         let progress = logged_progress_bar("checking", sources.iter().map(|it| it.bytes).sum());
-        let check = |source: &Source| {
+        let check = |source: &Source, sought: &_| {
             let (tag, complete) = (&self.tag, self.complete);
             let checked = match &columns.mapping {
                 Some(it) => CheckedFile::check_events(
@@ -203,13 +206,23 @@ impl Load {
                     survey,
                     &progress,
                 ),
-                None => CheckedFile::check(source, columns, tag, complete, &loaded, &progress),
+                None => CheckedFile::check(source, columns, tag, complete, sought, &progress),
             };
             checked
                 .map(Arc::new)
                 .with_context(|| format!("nothing was sent, because of {}", source.path.display()))
         };
-        let files = Source::read_each(&sources, check)?;
+        // Small files come first, so that their rows can be looked for among all those of the large.
+        let mut files = BTreeMap::new();
+        for places in Source::by_size(&sources) {
+            let checked = Source::read_each(&places, |it| check(&sources[it], &sought))?;
+            if columns.do_repeats_count() {
+                Arc::make_mut(&mut sought)
+                    .extend(checked.iter().flat_map(|it| it.1.sketch.sampled()));
+            }
+            files.extend(checked);
+        }
+        let files = Vec::from_iter(files.into_values());
         progress.finish_and_clear();
         Standing::refuse_unordered(&files)?;
         let mut notes = BTreeSet::new();
@@ -261,6 +274,8 @@ impl Load {
             files,
             at: self.at.as_deref(),
             allows_overlap: self.allow_overlap || columns.are_repeats_harmless(),
+            are_new: self.new,
+            do_repeats_count: columns.do_repeats_count(),
             has_tag: !self.tag.is_empty(),
             are_events: columns.mapping.is_some(),
             replaces: self.keys.replace,

@@ -4,6 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::defaults::{DELTA, SUM, has_default};
 use super::keyed::{KEYED_LINKS, Keying, READ_AS_THEY_ARE};
+use super::pairs::changes_pairs;
 use crate::Job;
 use crate::rows::{Edition, Ids, Input, Mapping, Vouched, Wanted, WantedColumn};
 
@@ -124,6 +125,13 @@ impl Columns {
     /// Whether a row that is applied twice does no more than once, so that files may overlap.
     pub fn are_repeats_harmless(&self) -> bool {
         self.mapping.is_some() || self.input.is_setting() || self.input_name == KEYED_LINKS
+    }
+
+    /// Whether a row that is applied twice in a row counts twice, as a delta does.
+    pub fn do_repeats_count(&self) -> bool {
+        let is_idempotent =
+            changes_pairs(self) && ["sightings", "unlinks"].contains(&&*self.input_name);
+        !self.are_repeats_harmless() && !is_idempotent
     }
 
     /// Looks for a link and a `key` in the files, in place of the input's columns. Returns the key's places.

@@ -18,6 +18,7 @@ const MARK: &str = "loading-";
 const RECORD: &str = "load-";
 const SKETCH: &str = "load-rows-";
 const EVENTS: &str = "load-each-";
+const FORGOTTEN: &str = "load-forgotten";
 const WITHDRAWN: &str = "nothing was sent, because another run of this load gave way to one that may have the same rows; run it again";
 /// How much of a path's end a mark keeps.
 const PATH_BYTES: usize = 200;
@@ -72,6 +73,8 @@ pub struct Earlier {
     pub sketches: BTreeMap<String, Sketch>,
     /// Those of the files that have [events](CheckedFile::events).
     pub events: BTreeMap<String, Events>,
+    /// Whether any has been forgotten, to make room.
+    pub has_forgotten: bool,
     /// How many bookmarks those of all inputs take.
     pub bookmarks: usize,
 }
@@ -195,7 +198,9 @@ impl Earlier {
         let bookmarks = client.bookmarks(RECORD).await?;
         let mut earlier = Self { bookmarks: bookmarks.len(), ..Self::default() };
         for bookmark in bookmarks.iter().filter(|it| is_of_input(&it.name, input)) {
-            if let Some(key) = bookmark.name.strip_prefix(SKETCH) {
+            if bookmark.name.starts_with(FORGOTTEN) {
+                earlier.has_forgotten = true;
+            } else if let Some(key) = bookmark.name.strip_prefix(SKETCH) {
                 earlier.sketches.extend(Sketch::parse(&bookmark.value).map(|it| (key.into(), it)));
             } else if let Some(key) = bookmark.name.strip_prefix(EVENTS) {
                 earlier.events.extend(Events::parse(&bookmark.value).map(|it| (key.into(), it)));
@@ -229,7 +234,17 @@ impl Earlier {
         }
     }
 
-    /// The file's rows still cannot be applied twice, but those of an edited copy now can.
+    /// Says that the file of this `key` has been forgotten, so that any later one of its input may be an edited copy.
+    pub async fn note_forgetting(client: &Client, key: &str) -> Result<()> {
+        let input = key.find('@').map_or("", |at| &key[at..]);
+        let found = client.bookmark(&format!("{FORGOTTEN}{input}")).await?;
+        if found.value.is_empty() {
+            replace(client, found, "some".into()).await?;
+        }
+        Ok(())
+    }
+
+    /// The file's rows still cannot be applied twice.
     pub async fn forget(client: &Client, key: &str) -> Result<()> {
         let events = format!("{EVENTS}{key}");
         if !client.bookmark(&events).await?.value.is_empty() {

@@ -103,13 +103,27 @@ impl Sketch {
     /// Whether over half of the rows of one are in the other, however often.
     pub fn shares_most(&self, other: &Self) -> bool {
         let found = other.hashes().filter(|it| self.found.contains(it)).count();
-        found >= TELLING && 2 * found > other.counts.len()
-            || self.is_most_of_one(other, self.shared_with(other))
+        found >= TELLING && 2 * found > other.counts.len() || self.shares_most_sampled(other)
+    }
+
+    /// The same, by their samples alone.
+    pub fn shares_most_sampled(&self, other: &Self) -> bool {
+        self.is_most_of_one(other, self.shared_with(other))
     }
 
     /// Whether it has every row of `other` at least as often, as a later export of a growing table does.
     pub fn holds(&self, other: &Self) -> bool {
         self.may_hold(other) && self.is_most_of_one(other, other.known_to(self).count())
+    }
+
+    /// Whether it has each row that is stored of `other`.
+    pub fn has_sample_of(&self, other: &Self) -> bool {
+        other.sampled().all(|it| self.counts.contains_key(&it) || self.found.contains(&it))
+    }
+
+    /// The hashes that are stored.
+    pub fn sampled(&self) -> impl Iterator<Item = u64> {
+        self.hashes().take(STORED)
     }
 
     /// Whether nothing shows that `other` has a row more often than this has.
@@ -164,7 +178,7 @@ impl Sketch {
 
     pub fn to_text_without_counts(&self) -> String {
         let bytes = |hash: u64| hash.to_le_bytes().into_iter().take(HASH_BYTES);
-        URL_SAFE_NO_PAD.encode(Vec::from_iter(self.hashes().take(STORED).flat_map(bytes)))
+        URL_SAFE_NO_PAD.encode(Vec::from_iter(self.sampled().flat_map(bytes)))
     }
 
     pub fn parse_without_counts(text: &str) -> Option<Self> {

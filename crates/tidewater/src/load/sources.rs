@@ -20,6 +20,8 @@ use crate::rows::text_of;
 
 /// Even gzipped, a file with nothing in it is no longer than this.
 const EMPTY_BYTES: u64 = 256;
+/// Files are of about one size if they differ by less than this factor.
+const SIZE_STEP: u64 = 16;
 /// Where Spark and Hadoop keep the parts that they are still writing.
 const UNFINISHED: &str = "_temporary";
 
@@ -76,23 +78,31 @@ impl Source {
         Ok((sources, skipped))
     }
 
-    /// What `read` makes of each, a few at a time. Rayon would begin another whenever one waits for its own tasks.
+    /// What `read` makes of those at these `places`, a few at a time. Rayon would begin another whenever one waits for
+    /// its own tasks.
     pub fn read_each<T: Send>(
-        sources: &[Self],
-        read: impl Fn(&Self) -> Result<T> + Sync,
-    ) -> Result<Vec<T>> {
+        places: &[usize],
+        read: impl Fn(usize) -> Result<T> + Sync,
+    ) -> Result<Vec<(usize, T)>> {
         let (next, done) = (AtomicUsize::new(0), Mutex::new(BTreeMap::new()));
         let work = || {
-            while let place = next.fetch_add(1, Relaxed)
-                && let Some(source) = sources.get(place)
-            {
-                let outcome = read(source).inspect_err(|_| next.store(sources.len(), Relaxed));
-                done.lock().insert(place, outcome);
+            while let Some(&place) = places.get(next.fetch_add(1, Relaxed)) {
+                let outcome = read(place).inspect_err(|_| next.store(places.len(), Relaxed));
+                done.lock().insert(place, outcome.map(|it| (place, it)));
             }
         };
-        let threads = rayon::current_num_threads().min(sources.len());
+        let threads = rayon::current_num_threads().min(places.len());
         std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
         done.into_inner().into_values().collect()
+    }
+
+    /// Their places, in groups of about one size, from the smallest.
+    pub fn by_size(sources: &[Self]) -> Vec<Vec<usize>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (place, source) in sources.iter().enumerate() {
+            groups.entry(source.bytes.checked_ilog(SIZE_STEP)).or_default().push(place);
+        }
+        groups.into_values().collect()
     }
 
     /// In no order. Also says whether `name` is a folder.

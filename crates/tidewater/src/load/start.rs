@@ -27,6 +27,9 @@ const FORGOTTEN_AT_ONCE: usize = 16;
 /// So many of the largest files are forgotten last, since a copy of one would do the most harm.
 const LARGEST_KEPT: usize = 1000;
 
+const COUNT_TWICE: &str =
+    "and its rows would then count twice; give `--new` if they are new, or load links with `--key`";
+
 pub struct Start<'a> {
     pub client: &'a Client,
     pub input: &'a str,
@@ -35,6 +38,10 @@ pub struct Start<'a> {
     pub at: Option<&'a str>,
     /// The user's word that the files' rows are new, whatever other files have.
     pub allows_overlap: bool,
+    /// The user's word that they are new, which holds only where nothing says otherwise.
+    pub are_new: bool,
+    /// Whether a row that is applied twice counts twice.
+    pub do_repeats_count: bool,
     /// Whether they have a tag, under which rows count again.
     pub has_tag: bool,
     /// Whether they hold events. Two files may well give the same sightings, and one is then enough.
@@ -169,7 +176,10 @@ impl<'a> Start<'a> {
         }
         if !self.allows_overlap {
             self.refuse_versions(self.files, &earlier)?;
-            self.refuse_extracts(&earlier).await?;
+            if !self.are_new && self.do_repeats_count && marks.is_empty() {
+                self.refuse_parts(&earlier)?;
+            }
+            self.refuse_extracts(&earlier, !marks.is_empty()).await?;
         }
         for other in &others {
             eprintln!(
@@ -233,24 +243,62 @@ impl<'a> Start<'a> {
         Ok(())
     }
 
-    /// A file may be too small for the sample of a loaded one to show that it is a part of that.
-    async fn refuse_extracts(&self, earlier: &Earlier) -> Result<()> {
-        for file in
-            self.files.iter().filter(|it| !self.has_tag && !earlier.records.contains_key(&it.key))
-        {
-            let whole = earlier.records.iter().find(|(key, record)| {
-                record.rows > file.rows
-                    && earlier.sketches.get(*key).is_some_and(|it| it.may_hold(&file.sketch))
-            });
-            if let Some((_, whole)) = whole {
+    /// Refuses a new file whose sampled rows are all in a larger one of the same command.
+    fn refuse_parts(&self, earlier: &Earlier) -> Result<()> {
+        let mut by_first = HashMap::<u64, Vec<&CheckedFile>>::new();
+        for file in self.files {
+            file.sketch.hashes().take(1).for_each(|it| by_first.entry(it).or_default().push(file));
+        }
+        let is_new = |file: &CheckedFile| !earlier.records.contains_key(&file.key);
+        for whole in self.files {
+            let hashes = whole.sketch.hashes().chain(whole.sketch.found());
+            for part in hashes.filter_map(|it| by_first.get(&it)).flatten() {
+                let events = whole.events.as_ref().zip(part.events.as_ref());
                 ensure!(
-                    !seem_applied(self.client, self.input, &file.sample).await?,
-                    "nothing was sent, because {} would add or remove no link, so it may be a part of an \
-                     earlier load of {} rows; leave it out, or give `--allow-overlap` if its rows are new",
-                    file.path.display(),
-                    whole.rows
+                    part.rows >= whole.rows
+                        || !is_new(whole) && !is_new(part)
+                        || !whole.sketch.has_sample_of(&part.sketch)
+                        || events.is_some_and(|(one, other)| one.differ_from(other)),
+                    "nothing was sent, because {} may be a part of {}, {COUNT_TWICE}",
+                    part.path.display(),
+                    whole.path.display()
                 );
             }
+        }
+        Ok(())
+    }
+
+    /// A file may be too small for the sample of a loaded one to show that it is a part of that. Nothing else can show
+    /// that it is not, so the user must say so. Even then it is refused if the job seems to have its rows.
+    async fn refuse_extracts(&self, earlier: &Earlier, is_resumed: bool) -> Result<()> {
+        let ours = if is_resumed { keys(self.files) } else { BTreeSet::new() };
+        let mut loaded =
+            Vec::from_iter(earlier.records.iter().filter(|it| !ours.contains(&**it.0)));
+        // One with no sample may be any file's twin, whatever its size.
+        let size = |key: &String, rows: u64| earlier.sketches.get(key).map_or(u64::MAX, |_| rows);
+        loaded.sort_by_key(|(key, it)| std::cmp::Reverse(size(key, it.rows)));
+        let is_new = |it: &&Arc<CheckedFile>| it.rows > 0 && !earlier.records.contains_key(&it.key);
+        for file in self.files.iter().filter(|it| !self.has_tag && is_new(it)) {
+            let mut larger = loaded.iter().take_while(|(key, it)| size(key, it.rows) > file.rows);
+            let whole = larger
+                .find(|it| earlier.sketches.get(it.0).is_none_or(|it| it.may_hold(&file.sketch)));
+            let whole = match whole {
+                Some((_, whole)) => format!("an earlier load of {} rows", whole.rows),
+                None if earlier.has_forgotten && !is_resumed => {
+                    "a load that the cluster has forgotten".into()
+                }
+                None => continue,
+            };
+            let path = file.path.display();
+            ensure!(
+                !seem_applied(self.client, self.input, &file.sample).await?,
+                "nothing was sent, because {path} would add or remove no link, so it may be a part of {whole}; \
+                 leave it out, or give `--allow-overlap` if its rows are new"
+            );
+            ensure!(
+                self.are_new || !self.do_repeats_count,
+                "nothing was sent, because {path} may be a part of {whole}, {COUNT_TWICE}"
+            );
         }
         Ok(())
     }
@@ -295,11 +343,15 @@ impl<'a> Start<'a> {
             let hashes = file.sketch.hashes().chain(file.sketch.found()).chain(events.hashes());
             let sharing = hashes.filter_map(|hash| by_hash.get(&hash)).flatten();
             let sharing = BTreeSet::from_iter(sharing).into_iter().map(|&place| &others[place]);
-            // Among the parts of one table, a large one may well hold every pair of a small one.
-            let may_repeat = |it: &Other| {
-                is_of_another_load(it.key)
-                    && (file.sketch.holds(&it.sketch)
-                        || file.sketch.shares_most(&it.sketch) && !events.differ_from(&it.events))
+            let may_repeat = |it: &Other| match is_of_another_load(it.key) {
+                true => {
+                    file.sketch.holds(&it.sketch)
+                        || file.sketch.shares_most(&it.sketch) && !events.differ_from(&it.events)
+                }
+                // Among the parts of one table, a large one may well hold every pair of a small one.
+                false => {
+                    file.sketch.shares_most_sampled(&it.sketch) && !events.differ_from(&it.events)
+                }
             };
             let overlaps = |it: &Other| events.overlap(&it.events);
             let alike = sharing
@@ -390,7 +442,11 @@ impl<'a> Room<'a> {
     async fn forget_some(&mut self, client: &Client) -> Result<()> {
         let keys = self.spare.split_off(self.spare.len().saturating_sub(FORGOTTEN_AT_ONCE));
         self.taken = self.taken.saturating_sub(Earlier::BOOKMARKS_PER_FILE * keys.len());
-        try_join_all(keys.into_iter().map(|key| Earlier::forget(client, key))).await.map(drop)
+        try_join_all(keys.iter().map(|key| Earlier::forget(client, key))).await?;
+        match keys.first() {
+            Some(key) => Earlier::note_forgetting(client, key).await,
+            None => Ok(()),
+        }
     }
 }
 
