@@ -90,6 +90,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [replicas](replicas.md) | Two replicas hide a lost machine, at twice the state. They are the default from 16 hosts up. |
 | [restarted-leader](restarted-leader.md) | Store the last term led, so that a resumed leader is exposed even after a restart. |
 | [retention](retention.md) | Let an epoch age only by the epochs that close after its announcement, and have the engine tell jobs what to forget. |
+| [returning-nodes](returning-nodes.md) | Send what was missed once, hold a batch in place of refusing it, and rebuild nothing that is not counted on. |
 | [rolling-back](rolling-back.md) | Keep an undo log of keyed state, so that a new generation fetches only the workers that were lost, and a planned change fetches those ahead. |
 | [rolling-upgrades](rolling-upgrades.md) | Try a new build as a shadow of the old one, and raise one format for disk and wire only when every node has it. |
 | [running-ahead](running-ahead.md) | Beginning an epoch at its first commit gains 10 ms. It is built, and not yet in the product. |
@@ -112,12 +113,13 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 
 | Entry | In short |
 |---|---|
+| [a-change-wins](a-change-wins.md) | Versions rise along each partition, so no position or time of a database can lose a row. Repeats are left out by the connector, which then checks that they were repeats. |
 | [admission](admission.md) | Size a node's window by how long batches take, share it fairly, and have producers halve theirs on `429`. |
 | [bounding-a-lapse](bounding-a-lapse.md) | While memory is nearly full, the ledger holds the time of a close to a limit that the job names. |
 | [checkpoint-reserve](checkpoint-reserve.md) | Have each disk keep as much room free as the ledger holds, so that the checkpoint that frees it fits. |
 | [cold-state](cold-state.md) | Texts of ids, alerts and the stages' history leave memory for a file that is only a cache of the checkpoint. |
 | [crowded-machines](crowded-machines.md) | Copy a late batch to a second node, and keep checkpoints out of queues and caches. Keeping cores awake was much slower. |
-| [debezium-versions](debezium-versions.md) | A row's version is its place in the database's log, so the cluster ignores a repeat without anybody recognizing it. |
+| [debezium-versions](debezium-versions.md) | A row's version is its place in the database's log, so the cluster ignores a repeat without anybody recognizing it. That was release 0.6. It lost rows, and [was replaced](a-change-wins.md). |
 | [decoding-work](decoding-work.md) | Charge a body for the bytes that it points at, and stop decoding when its request is dropped. |
 | [disk](disk.md) | Fragments go in plain append-only files, apart from the log. |
 | [kafka-client](kafka-client.md) | Use librdkafka for TLS, SASL and transactions, and keep the exactly-once rules on top of it. |
@@ -140,6 +142,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
 | [slow-clients](slow-clients.md) | When connections or buffers run out, evict a client that keeps the node waiting, but never from the older half. |
 | [slow-machines](slow-machines.md) | Move each role that an epoch waits for away from a machine that is short of CPU. |
+| [the-memory-guard](the-memory-guard.md) | At 95% of its budget a node takes no step and restores no chunk. The job fails only if the process then stops shrinking. |
 | [threads](threads.md) | Threads that pass messages on ask for short time slices. |
 | [transport](transport.md) | One connection for each pair, with four lanes, given up after two seconds of silence. |
 | [unknown-parameters](unknown-parameters.md) | Check every query against the API's description, so that a misspelt parameter is never ignored. |

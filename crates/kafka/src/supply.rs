@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
+use tidewater::Timestamp;
 use tidewater_client::Batch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::batch_size::BatchSize;
 use crate::feed::{Feed, Portion};
 use crate::merge;
-use crate::pairs::{self, Cleared, are_opposed};
+use crate::pairs::{self, Cleared, PAIR_CHANGES, are_opposed};
 use crate::round::{Part, Round};
 use crate::sieve::Sifted;
 use crate::timings::POLL_EVERY;
@@ -57,6 +58,19 @@ impl<'a> Supply<'a> {
             self.feeds.swap(place, place + found.unwrap_or(0));
             self.feeds[place].recognize(part, round.has_begun())?;
         }
+        // It may be meant for a topic that is new.
+        let start_at = self.main().source.overrides.start_at;
+        ensure!(
+            start_at.is_none()
+                || round.parts().count() < self.feeds.len()
+                || round.parts().any(|it| it.start_at == start_at),
+            "this connector has begun to read `{}` at {}, so leave out --start-at",
+            round.main.topic,
+            round
+                .main
+                .start_at
+                .map_or("its earliest record".into(), |it| Timestamp(it).to_string())
+        );
         Ok(())
     }
 
@@ -96,9 +110,14 @@ impl<'a> Supply<'a> {
     pub async fn again(&mut self, round: &Round) -> Result<Sifted> {
         let mut all = Vec::new();
         for (feed, part) in self.feeds.iter_mut().zip(round.parts()) {
-            all.push(feed.again(part, round.format, !round.others.is_empty()).await?);
+            all.push(feed.again(part, round.format, round.gives_pairs()).await?);
         }
-        Ok(combine(all))
+        Ok(combine(all, round.gives_pairs()))
+    }
+
+    /// As [`Round::gives_pairs`], for the next round.
+    fn gives_pairs(&self) -> bool {
+        self.feeds.len() > 1 || self.main().mapping.input == PAIR_CHANGES
     }
 
     async fn read_after(&mut self, round: &Round) -> Result<Vec<Portion>> {
@@ -119,10 +138,12 @@ impl<'a> Supply<'a> {
         let has_backlog = taken > most / 2 || taken > 0 && has_unfetched;
         self.next_poll = (!has_backlog).then_some(began + POLL_EVERY);
 
-        let (mut counts, mut portions, is_mixed) =
-            (counts.into_iter(), Vec::new(), self.feeds.len() > 1);
+        let used = self.feeds.iter().map(|it| it.source.used_partitions()).sum();
+        let (mut counts, mut portions, gives_pairs) =
+            (counts.into_iter(), Vec::new(), self.gives_pairs());
         for ((feed, before), spans) in self.feeds.iter_mut().zip(round.parts()).zip(spans) {
-            portions.push(feed.take(before, (spans, &mut counts), most, is_mixed).await?);
+            portions
+                .push(feed.take(before, (spans, &mut counts), (most, used), gives_pairs).await?);
         }
         Ok(portions)
     }
@@ -155,7 +176,7 @@ impl<'a> Supply<'a> {
             all.push(sifted);
         }
         let doubts = all.iter().map(|it| it.tally.counts.doubts() + it.tally.remarks.marked).sum();
-        let mut sifted = combine(all);
+        let mut sifted = combine(all, self.gives_pairs());
         sifted.batch = sifted.batch.past_doubts(doubts);
         sifted.polled = self.feeds.iter().map(|it| it.source.polled()).collect();
         Ok(Contents { parts, sifted })
@@ -163,8 +184,11 @@ impl<'a> Supply<'a> {
 }
 
 /// One batch, from the rows of each topic.
-fn combine(mut all: Vec<Sifted>) -> Sifted {
-    let mixed = (all.len() > 1).then(|| pairs::combine(all.iter().flat_map(|it| &it.pairs)));
+fn combine(mut all: Vec<Sifted>, gives_pairs: bool) -> Sifted {
+    let mixed = gives_pairs.then(|| match &all[..] {
+        [only] => pairs::combine_one(&only.pairs),
+        _ => pairs::combine(all.iter().flat_map(|it| &it.pairs)),
+    });
     let mut first = all.remove(0);
     first.rejects.extend(all.into_iter().flat_map(|it| it.rejects));
     if let Some((csv, keys)) = mixed {

@@ -19,7 +19,7 @@ fn three_zones(config: &mut Config) {
 }
 
 fn rearrange(world: &mut World, change: Rearrange) -> Result<(), Objection> {
-    match world.request(0, |node, now| node.rearrange(change, now)) {
+    match world.request(0, |node, now| node.rearrange(change, None, now)) {
         Err(Failure::Ledger(ledger::Failure::Resize(objection))) => Err(objection),
         reply => reply.map(drop).map_err(|failure| panic!("{failure}")),
     }
@@ -109,6 +109,23 @@ fn fewer_replicas_cost_no_node_its_workers_while_no_epoch_closes() {
 }
 
 #[test]
+fn a_surplus_replica_makes_way_for_one_that_has_broken_meanwhile() {
+    let mut world = World::new(3, |config| config.replicas = 2);
+    world.finish_epochs(0, 4);
+    let victim = if world.leader(0) == 2 { 0 } else { 2 };
+    rearrange(&mut world, replicas(1)).unwrap();
+    world.kill(victim);
+    world.run_for(seconds(1));
+    world.start(victim);
+    let deadline = world.now + seconds(40);
+    while layout(&world, 1).len() > 1 {
+        assert!(world.now < deadline, "{:?}", layout(&world, 1));
+        world.finish_epochs(1, 1);
+    }
+    world.finish_epochs(1, 2);
+}
+
+#[test]
 fn a_node_that_replaces_another_works_in_its_own_zone() {
     let mut world = World::new(9, three_zones);
     world.finish_epochs(0, 4);
@@ -148,4 +165,17 @@ fn more_replicas_are_refused_if_one_would_not_fit_in_its_nodes_memory() {
     world.finish_epochs(0, 5);
     let refusal = rearrange(&mut world, replicas(5));
     assert!(matches!(refusal, Err(Objection::TooManyReplicas { .. })), "{refusal:?}");
+}
+
+#[test]
+fn a_late_copy_of_a_change_does_not_undo_a_later_one() {
+    let mut world = World::new(3, |_| {});
+    world.finish_epochs(0, 1);
+    let ask = |world: &mut World, count, based_on| {
+        world.request(0, |node, now| node.rearrange(replicas(count), Some(based_on), now)).is_ok()
+    };
+    assert!(ask(&mut world, 2, 0) && ask(&mut world, 2, 0), "a repeat succeeds");
+    assert!(ask(&mut world, 3, 1));
+    assert!(!ask(&mut world, 2, 0));
+    assert_eq!(world.node(0).ledger().state().arrangement().replicas(), Some(3));
 }
