@@ -8,7 +8,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from loader import Loader, as_feather, as_parquet, as_stream
+from loader import Loader, NotRefused, as_feather, as_parquet, as_stream
 
 
 @pytest.fixture
@@ -225,3 +225,8 @@ def test_a_zone_needs_no_colon_as_polars_and_pyarrow_write_it(node: Loader) -> N
     assert untils == [untils[0]] * 3
     short_year = node.write("b.csv", "from,to,until\n0,1,00-01-01T12:30:00+0000\n")
     node.refuse("a time like", short_year, "--input", "sightings")
+
+
+@pytest.mark.xfail(strict=True, raises=NotRefused, reason="only English marks are known")
+def test_known_bug_a_row_that_is_marked_as_deleted_in_german_is_loaded(node: Loader) -> None:
+    node.refuse("geloescht", node.write("a.csv", "from,to,geloescht\n1,2,ja\n3,4,nein\n"))

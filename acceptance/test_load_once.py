@@ -145,8 +145,8 @@ def test_exports_of_repeated_pairs_are_refused_unless_a_column_tells_them_apart(
 def test_overlapping_exports_of_bare_pairs_are_refused_in_one_command_too(node: Loader) -> None:
     payments = random.Random(1).choices(range(500), k=7500)
     files = node.write("a.csv", links(payments[:5000])), node.write("b.csv", links(payments[2000:]))
-    node.refuse("many of the same rows", *files)
-    node.load(*files, "--allow-overlap")
+    node.refuse("may be a part of", *files)
+    node.load(*files, "--new")
 
 
 def test_a_date_and_a_time_tell_rows_apart_together(node: Loader) -> None:
@@ -170,14 +170,12 @@ def test_a_days_payments_are_taken_after_a_long_history_of_the_same_pairs(node: 
 
 def test_a_load_that_failed_while_it_recorded_its_files_goes_on(node: Loader) -> None:
     payments = random.Random(1).choices(range(500), k=24_000)
-    lines = [f"p{number},{pair},{pair + 1}\n" for number, pair in enumerate(payments)]
-    cuts = {"a.csv": lines[:15_000], "b.csv": lines[15_000:21_000]}
-    parts = [node.write(name, "payment,from,to\n" + "".join(some)) for name, some in cuts.items()]
+    parts = [node.write("a.csv", links(payments[:15_000])), node.write("b.csv", links(payments[15_000:21_000]))]
     with refusing(node, 403, "forbidden", lambda method, _: method == "POST" and bool(bookmarks(node, "load-rows-"))):
-        node.refuse("cannot record", *parts)
+        node.refuse("cannot record", *parts, "--new")
     node.address = node.client.addresses[0]
-    node.load(*parts)
-    node.refuse("many of the same rows", *parts, node.write("c.csv", links(payments[21_000:])))
+    node.load(*parts, "--new")
+    node.refuse("many of the same rows", *parts, node.write("c.csv", links(payments[21_000:])), "--new")
     assert sum(row[2] for row in node.rows()) == 21_000
 
 

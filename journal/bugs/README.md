@@ -40,7 +40,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
 | [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
 | [kafka-counts-flattened-events-as-inserts](kafka-counts-flattened-events-as-inserts.md) | Flattened Debezium events counted as inserts |
-| [load-applies-a-small-extract-again](load-applies-a-small-extract-again.md) | `load` applied a small extract of a loaded file again |
 | [lossy-links-cost-a-needless-election-or-generation](lossy-links-cost-a-needless-election-or-generation.md) | Lossy links cost a needless election or generation |
 | [moving-the-owner-refused-input](moving-the-owner-refused-input.md) | Moving the chain's owner cost a full save, and input waited for it |
 | [node-cut-off-from-the-leader-serves-nothing](node-cut-off-from-the-leader-serves-nothing.md) | A node that was cut off from the leader alone served nothing |
@@ -73,12 +72,16 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-conversion-ran-twice](a-conversion-ran-twice.md) | A conversion ran twice if a node came late to an upgrade |
+| [a-copied-keyed-source-forgot-its-era](a-copied-keyed-source-forgot-its-era.md) | A copy of a keyed source took loads that did nothing |
 | [a-dry-run-passed-what-load-refused](a-dry-run-passed-what-load-refused.md) | A dry run passed events that `load` refused |
 | [a-false-leap-lapsed-sightings-for-good](a-false-leap-lapsed-sightings-for-good.md) | A false leap of the clocks lapsed sightings for good |
 | [a-first-load-of-many-merchants-outgrows-the-forecast](a-first-load-of-many-merchants-outgrows-the-forecast.md) | A first load of many merchants outgrew the memory forecast |
 | [a-forwarded-batch-got-503-for-want-of-room](a-forwarded-batch-got-503-for-want-of-room.md) | A forwarded batch got `503` for want of room |
 | [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
+| [a-keyed-folder-put-day-10-before-day-9](a-keyed-folder-put-day-10-before-day-9.md) | A keyed folder put `day=10` before `day=9` |
+| [a-keyed-load-from-another-folder-stayed-loading](a-keyed-load-from-another-folder-stayed-loading.md) | A keyed load that was repeated from another folder left its mark |
+| [a-keyed-load-ignored-its-folders](a-keyed-load-ignored-its-folders.md) | A keyed load ignored a folder named `until` |
 | [a-lapsed-key-passed-for-a-deletion](a-lapsed-key-passed-for-a-deletion.md) | A keyed link that had lapsed early could not be sent again after `set-time-back` |
 | [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
 | [a-late-request-undid-set-replicas](a-late-request-undid-set-replicas.md) | A paused node undid a later `set-replicas` |
@@ -95,6 +98,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-probe-was-left-behind](a-probe-was-left-behind.md) | A probe was withdrawn twice, and another never |
 | [a-quote-in-a-header-drops-the-rows](a-quote-in-a-header-drops-the-rows.md) | A quote inside a name of a CSV header dropped the rows of an acknowledged batch |
 | [a-reelected-leader-knew-of-no-holds](a-reelected-leader-knew-of-no-holds.md) | A leader that restarted and led again knew of no holds |
+| [a-refused-keyed-load-took-an-era](a-refused-keyed-load-took-an-era.md) | A refused `load --key` barred versions from its source |
 | [a-released-load-of-flags-was-applied-again](a-released-load-of-flags-was-applied-again.md) | A file of flags that the last release had loaded was applied again |
 | [a-renamed-copy-of-a-backup-lost-its-ancestor](a-renamed-copy-of-a-backup-lost-its-ancestor.md) | After a restore from a renamed copy, `load` did not find its place |
 | [a-repeat-of-flattened-events-showed-old-rows](a-repeat-of-flattened-events-showed-old-rows.md) | A repeat of flattened events showed old rows |
@@ -377,6 +381,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-adds-links-marked-with-a-minus](load-adds-links-marked-with-a-minus.md) | `load` added links that a column marked with `-` |
 | [load-advises-an-end-line-that-is-a-row](load-advises-an-end-line-that-is-a-row.md) | `load` advises a line `end` where that is a row |
 | [load-applies-a-cumulative-export-again](load-applies-a-cumulative-export-again.md) | `load` applied a cumulative export of repeated pairs again |
+| [load-applies-a-small-extract-again](load-applies-a-small-extract-again.md) | `load` applied a small extract of a loaded file again |
 | [load-applies-a-sorted-copy-again](load-applies-a-sorted-copy-again.md) | `load` applied a re-sorted, edited or respelled copy of a file again |
 | [load-applies-a-table-over-its-sample](load-applies-a-table-over-its-sample.md) | `load` applied a whole table on top of its trial sample |
 | [load-closes-another-producers-epoch](load-closes-another-producers-epoch.md) | `load` closed an epoch that a `replay` was still filling |
@@ -386,15 +391,21 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-flags-a-partition-of-innocents](load-flags-a-partition-of-innocents.md) | `load` flagged the accounts in a folder `is_fraud=0` |
 | [load-ignores-page-checksums](load-ignores-page-checksums.md) | `load` ignored Parquet's page checksums |
 | [load-keeps-a-cleared-flag](load-keeps-a-cleared-flag.md) | A history of flags kept cleared accounts flagged |
+| [load-lost-the-order-of-pair-changes](load-lost-the-order-of-pair-changes.md) | `load` kept the links that a log of `pair_changes` unlinked |
 | [load-misjudged-escaped-folders](load-misjudged-escaped-folders.md) | `load` misjudged escaped folders, and refused the first hour |
 | [load-misplaced-slices-after-a-salvage](load-misplaced-slices-after-a-salvage.md) | `load` misplaced its slices after a salvage |
 | [load-misses-other-producers](load-misses-other-producers.md) | `load` still closed another producer's epoch, in three ways |
 | [load-names-an-epoch-without-its-rows](load-names-an-epoch-without-its-rows.md) | A repeated `load` named an epoch that had none of its rows |
 | [load-never-closes-a-refused-epoch](load-never-closes-a-refused-epoch.md) | `load` waited for ever for a close that only it would make |
 | [load-on-many-machines-is-not-saved](load-on-many-machines-is-not-saved.md) | A load on many machines is too small to be saved |
+| [load-read-a-bucket-by-other-rules](load-read-a-bucket-by-other-rules.md) | `load` read a folder in S3 by other rules than on a disk |
+| [load-read-uncommitted-parts](load-read-uncommitted-parts.md) | `load` read the uncommitted parts of a Databricks folder |
 | [load-reads-a-lake-tables-retired-files](load-reads-a-lake-tables-retired-files.md) | `load` read a Delta table's retired files |
 | [load-reads-one-of-joined-tables](load-reads-one-of-joined-tables.md) | `load` read only the first of several joined Arrow or Parquet files |
+| [load-refused-a-folder-of-35000-files](load-refused-a-folder-of-35000-files.md) | `load` refused a folder of 35,000 files, and left their bookmarks |
 | [load-refuses-an-id-with-a-byte-order-mark](load-refuses-an-id-with-a-byte-order-mark.md) | `load` refused an id that begins with U+FEFF |
+| [load-skipped-a-second-unlink](load-skipped-a-second-unlink.md) | `load` skipped the second unlink of a pair, and called the epoch final |
+| [load-skipped-new-events-of-a-pair](load-skipped-new-events-of-a-pair.md) | `load` skipped new events that gave the same sightings as old ones |
 | [load-skips-a-later-partition](load-skips-a-later-partition.md) | `load` skipped a partition whose rows an earlier one had |
 | [load-skips-another-file-with-the-same-pairs](load-skips-another-file-with-the-same-pairs.md) | `load` skipped a file whose wanted columns equalled another's |
 | [load-skips-older-limits](load-skips-older-limits.md) | Loading older limits again did nothing, with exit 0 |

@@ -1,6 +1,6 @@
 # A row number hides the overlap of two exports
 
-**Fixed,** but for bare pairs within one command.
+**Fixed.**
 
 **How it showed.** An independent test of `load` gave it two exports of 42,000 numbered payments, which shared 24,000.
 If each also numbered its own rows, as pandas does, or had the day of its export, both were applied.
@@ -21,13 +21,13 @@ does more than count from 0 or 1, in any order.
 - A day's payments were refused after a history six times as long, since the history's sample could not clear so few.
   Such a file is left to [the check of extracts](load-applies-a-small-extract-again.md).
 
-**What is left.** Within one command, bare repeated pairs look just like the parts of a partitioned table. Refusing
-those was tried, and refused the two independent files of the test of killed loads. No rule can tell the two cases
-apart, since the same bytes can be either.
+**Within one command** such files were at first let through, since bare repeated pairs look just like the parts of a
+partitioned table. No rule can tell the two apart, as the same bytes can be either. So both are now refused, and the
+parts of such a table need `--new`.
 
 **Cost.** Daily files of bare pairs that mostly repeat need `--allow-overlap`. The bookmark `load-each-` has a new form.
 One that release ba899a21 wrote is still read, but rules no overlap out.
 
 **Tests.** `test_exports_of_repeated_pairs_are_refused_unless_a_column_tells_them_apart`,
 `test_columns_of_different_names_do_not_tell_two_exports_apart` and
-`test_known_bug_overlapping_exports_of_bare_pairs_are_both_applied_by_one_command`.
+`test_overlapping_exports_of_bare_pairs_are_refused_in_one_command_too`.

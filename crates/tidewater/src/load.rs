@@ -14,11 +14,13 @@
 
 mod arrow;
 mod batches;
+mod bookmarks;
 mod bucket;
 mod carried;
 mod cells;
 mod checked;
 mod chunks;
+mod clearing;
 mod closer;
 mod columnar;
 mod columns;
@@ -34,6 +36,7 @@ mod lake;
 mod lane;
 mod lines;
 mod linked;
+mod listing;
 mod opening;
 mod pairs;
 mod parquet;
@@ -54,13 +57,13 @@ mod tally;
 mod undone;
 
 pub(crate) use checked::CheckedFile;
+pub(crate) use clearing::clearing_files;
 pub(crate) use closer::{Closer, announcement_from};
 pub(crate) use columns::Columns;
 pub(crate) use era::Era;
 pub(crate) use key_names::claim_key;
 pub(crate) use key_order::refuse_two_orders;
 pub(crate) use keyed::{KEYED_LINKS, Keying, Versions};
-pub(crate) use pairs::Unlinks;
 pub(crate) use record::{Earlier, Mark};
 pub(crate) use sender::{Saved, Sender};
 pub(crate) use slices::Slices;

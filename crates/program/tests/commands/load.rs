@@ -257,7 +257,7 @@ fn a_load_that_is_killed_at_random_points_applies_each_row_once_however_late_it_
     let mut kills = 0;
     loop {
         let words = format!(
-            "{} --epoch-rows 700000",
+            "{} --new --epoch-rows 700000",
             ["a.csv b.csv", "b.csv a.csv"][kills as usize / 4 % 2]
         );
         let (lost, grace) =

@@ -16,7 +16,7 @@ use crate::blocking::block_on;
 use crate::client::{Announcement, Client};
 use crate::load::{
     CheckedFile, Closer, Columns, Earlier, FILES_MARKED, Keying, Mark, Saved, Sender, Slices,
-    Source, Standing, Start, Survey, Tally, Unlinks, announcement_from, refuse_two_orders,
+    Source, Standing, Start, Survey, Tally, announcement_from, clearing_files, refuse_two_orders,
     refuse_undone,
 };
 use crate::output::unless_reader_left;
@@ -54,7 +54,7 @@ pub struct Load {
     /// A file's rows are loaded once under each tag. Give a new one to load the same rows again
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     tag: String,
-    /// The files are no part of a larger one that is loaded with them, or was before
+    /// No file is a part of another that is loaded with it, or of a larger one that was loaded before
     #[arg(long)]
     new: bool,
     /// All the rows are new, though many equal those of another file
@@ -284,7 +284,7 @@ impl Load {
         if era.is_some() {
             refuse_two_orders(files, &columns)?;
         }
-        let clearing = Unlinks::clearing(files, &columns)?;
+        let clearing = clearing_files(files, &columns)?;
         let mut started = start.check().await?;
         let unfinished = started.unfinished(0).await?;
         self.keys.begin(&client, files.iter().map(|it| it.rows).sum()).await?;

@@ -4,12 +4,12 @@
 
 use anyhow::{Result, ensure};
 
+use super::bookmarks::replace;
 use super::columns::Columns;
 use super::era::{ERA, number_in};
 use super::key_names::KEY;
 use super::keyed::KEYED_LINKS;
 use super::pairs::each_row;
-use super::record::replace;
 use crate::client::Client;
 use crate::rows::printable;
 

@@ -4,7 +4,6 @@ use anyhow::{Context, Result, bail, ensure};
 
 use super::defaults::{DELTA, SUM, has_default};
 use super::keyed::{KEYED_LINKS, Keying, READ_AS_THEY_ARE};
-use super::pairs::changes_pairs;
 use crate::Job;
 use crate::rows::{Edition, Ids, Input, Mapping, Vouched, Wanted, WantedColumn};
 
@@ -12,6 +11,17 @@ use crate::rows::{Edition, Ids, Input, Mapping, Vouched, Wanted, WantedColumn};
 const USUAL_INPUT: &str = "links";
 /// The one that events are loaded into.
 const INPUT_OF_EVENTS: &str = "sightings";
+
+/// The inputs whose rows change pairs, each with its columns.
+const OF_PAIRS: [(&str, &[&str]); 4] = [
+    ("links", &["from", "to", "delta"]),
+    ("sightings", &["from", "to", "until"]),
+    (UNLINKS, &["from", "to"]),
+    (LOG, &["op", "from", "to", "until"]),
+];
+pub(super) const UNLINKS: &str = "unlinks";
+/// The one that mixes them.
+pub(super) const LOG: &str = "pair_changes";
 
 /// An input, and the names that its columns have in the files.
 pub struct Columns {
@@ -127,10 +137,15 @@ impl Columns {
         self.mapping.is_some() || self.input.is_setting() || self.input_name == KEYED_LINKS
     }
 
+    /// Whether it is one of the rings job's inputs of pairs.
+    pub fn changes_pairs(&self) -> bool {
+        OF_PAIRS.contains(&(&*self.input_name, self.input.columns()))
+    }
+
     /// Whether a row that is applied twice in a row counts twice, as a delta does.
     pub fn do_repeats_count(&self) -> bool {
         let is_idempotent =
-            changes_pairs(self) && ["sightings", "unlinks"].contains(&&*self.input_name);
+            self.changes_pairs() && [INPUT_OF_EVENTS, UNLINKS].contains(&&*self.input_name);
         !self.are_repeats_harmless() && !is_idempotent
     }
 

@@ -4,13 +4,14 @@
 //! adds and removes. The others stay in the folder until they are vacuumed.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fs::File;
 use std::io::BufReader;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
-use super::sources::{Source, names_in};
+use super::listing::names_in;
 use crate::rows::printable;
 
 #[derive(Deserialize)]
@@ -20,9 +21,12 @@ struct Commit {
 }
 
 /// Fails if the markers beside one of these files say that it does not count.
-pub fn refuse_uncommitted(sources: &[Source]) -> Result<()> {
+pub fn refuse_uncommitted<'a>(
+    files: impl Iterator<Item = &'a Path>,
+    open: impl Fn(&Path) -> Result<File>,
+) -> Result<()> {
     let mut parts = BTreeMap::<&Path, Vec<(&str, &str)>>::new();
-    for Source { path, .. } in sources {
+    for path in files {
         if let Some((folder, name)) = path.parent().zip(path.file_name().and_then(|it| it.to_str()))
             && let Some((job, _)) = name.split_once("-tid-").and_then(|it| it.1.split_once('-'))
         {
@@ -38,7 +42,8 @@ pub fn refuse_uncommitted(sources: &[Source]) -> Result<()> {
                 name.strip_prefix("_committed_").filter(|it| it.parse::<u64>().is_ok())
             {
                 let marker = folder.join(&name);
-                let commit = read(&marker).with_context(|| marker.display().to_string())?;
+                let read = || anyhow::Ok(serde_json::from_reader(BufReader::new(open(&marker)?))?);
+                let commit: Commit = read().with_context(|| marker.display().to_string())?;
                 marked.insert(job.into());
                 added.extend(commit.added);
                 removed.extend(commit.removed);
@@ -54,9 +59,4 @@ pub fn refuse_uncommitted(sources: &[Source]) -> Result<()> {
         }
     }
     Ok(())
-}
-
-fn read(marker: &Path) -> Result<Commit> {
-    let source = Source::under(marker)?.0.pop().context("it is no file")?;
-    Ok(serde_json::from_reader(BufReader::new(source.open()?))?)
 }

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use percent_encoding::percent_decode_str;
 
 use super::bucket::url_of;
-use super::sources::names_in;
+use super::listing::names_in;
 use crate::rows::{Malformed, OtherColumn, Value, Vouched, Wanted};
 
 /// The value of a folder whose rows have a null there.

@@ -4,9 +4,9 @@
 
 use anyhow::{Result, ensure};
 
+use super::bookmarks::overwrite;
 use super::era::bookmark_name;
 use super::keyed::KEYED_LINKS;
-use super::record::overwrite;
 use crate::client::Client;
 
 /// How the names of those bookmarks begin.

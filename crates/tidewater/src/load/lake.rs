@@ -6,7 +6,7 @@ use std::path::Path;
 use anyhow::{Result, bail};
 
 use super::bucket::url_of;
-use super::sources::names_in;
+use super::listing::names_in;
 
 /// The folder that has a table's log, what the name of some file in it holds, and whose it is.
 const LOGS: [(&str, &str, &str); 6] = [

@@ -3,28 +3,14 @@
 //! Within an epoch an unlink comes before the other rows, and a load cuts its epochs by the clock. So **a file sends no
 //! row that a later unlink of its own clears,** and one that clears an earlier file's rows begins in a later epoch.
 
-use std::sync::Arc;
-
-use anyhow::{Context, Result, ensure};
-use foldhash::{HashMap, HashSet};
+use anyhow::{Context, Result};
+use foldhash::HashMap;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_128_with_seed};
 
 use super::batches::write_field;
-use super::checked::CheckedFile;
-use super::columns::Columns;
+use super::columns::{Columns, LOG};
 use crate::Timestamp;
 use crate::rows::{CsvReader, CsvRow, Value, Wanted};
-
-/// The inputs whose rows change pairs, each with its columns.
-const INPUTS: [(&str, &[&str]); 4] = [
-    ("links", &["from", "to", "delta"]),
-    ("sightings", &["from", "to", "until"]),
-    (UNLINKS, &["from", "to"]),
-    (LOG, &["op", "from", "to", "until"]),
-];
-const UNLINKS: &str = "unlinks";
-/// The one that mixes them.
-const LOG: &str = "pair_changes";
 
 pub struct Change<'a> {
     /// As the job spells them, in the order of their bytes.
@@ -48,26 +34,6 @@ pub struct Unlinks {
     last: HashMap<u128, (usize, usize)>,
 }
 
-pub fn changes_pairs(columns: &Columns) -> bool {
-    INPUTS.contains(&(&*columns.input_name, columns.input.columns()))
-}
-
-pub fn has_unlinks(file: &CheckedFile, columns: &Columns) -> bool {
-    !file.unlinks.is_empty() || columns.input_name == UNLINKS && changes_pairs(columns)
-}
-
-/// Reads a file again, and shows `each` change that it sends.
-pub fn each_change(
-    file: &CheckedFile,
-    columns: &Columns,
-    mut each: impl FnMut(Change),
-) -> Result<()> {
-    let read = file.read(columns, |batch, _| {
-        each_row(&batch, columns, |row| Change::of(row, columns).map(&mut each))
-    });
-    read.with_context(|| file.path.display().to_string())
-}
-
 /// Shows `each` row of a `batch` that was written for this input.
 pub fn each_row(
     batch: &[u8],
@@ -82,7 +48,7 @@ pub fn each_row(
 }
 
 impl<'a> Change<'a> {
-    fn of(row: &'a CsvRow, columns: &Columns) -> Result<Self> {
+    pub fn of(row: &'a CsvRow, columns: &Columns) -> Result<Self> {
         let field = |name| {
             let place = columns.input.columns().iter().position(|it| *it == name);
             place.map(|it| row.field(it))
@@ -114,7 +80,7 @@ impl Unlinks {
 
     /// Takes the file's batch of this `number`.
     pub fn add(&mut self, number: usize, batch: &[u8], columns: &Columns) -> Result<()> {
-        let is_log = columns.input_name == LOG && changes_pairs(columns);
+        let is_log = columns.input_name == LOG && columns.changes_pairs();
         if !is_log || memchr::memmem::find(batch, b"unlink").is_none() {
             return Ok(());
         }
@@ -147,33 +113,7 @@ impl Unlinks {
         Ok(kept)
     }
 
-    /// The places of the `files` that clear a row of an earlier one. It fails if the result depends on the order of two
-    /// files of one folder.
-    pub fn clearing(files: &[Arc<CheckedFile>], columns: &Columns) -> Result<HashSet<usize>> {
-        let (mut places, mut clearing) =
-            (HashMap::<u128, Vec<usize>>::default(), HashSet::default());
-        for (place, file) in files.iter().enumerate().filter(|_| files.len() > 1) {
-            file.unlinks.last.keys().for_each(|&it| places.entry(it).or_default().push(place));
-        }
-        for (place, file) in files.iter().enumerate().filter(|_| !places.is_empty()) {
-            let mut others = HashSet::<usize>::default();
-            each_change(file, columns, |it| {
-                others.extend(
-                    places.get(&it.pair).into_iter().flatten().filter(|_| it.op != Op::Unlink),
-                );
-            })?;
-            for other in others.into_iter().filter(|&it| it != place) {
-                let folder = files[other].source.folder;
-                ensure!(
-                    folder.is_none() || folder != file.source.folder,
-                    "nothing was sent, because {} unlinks a pair that {} changes, and a folder's files have no \
-                     order; name the files in their order",
-                    files[other].path.display(),
-                    file.path.display()
-                );
-                clearing.extend((other > place).then_some(other));
-            }
-        }
-        Ok(clearing)
+    pub fn pairs(&self) -> impl Iterator<Item = u128> {
+        self.last.keys().copied()
     }
 }

@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::bookmarks::{overwrite, replace};
 use super::checked::CheckedFile;
 use super::events::Events;
 use super::folders::whole_path;
@@ -258,18 +259,4 @@ impl Earlier {
 /// A name's end decides which tokens may set it, so a load heeds none of another input.
 fn is_of_input(name: &str, input: &str) -> bool {
     name.rsplit_once('@').is_none_or(|it| it.1 == input)
-}
-
-/// Returns false if the bookmark is no longer as it was `found`.
-pub(super) async fn replace(client: &Client, found: Bookmark, value: String) -> Result<bool> {
-    match client.set_bookmark(&found.next(value)).await {
-        Err(error) if error.code() == Some("conflict") => Ok(false),
-        outcome => outcome.map(|()| true).context("cannot record the load's progress"),
-    }
-}
-
-/// Another run of the same load may write too, and what either writes is true.
-pub(super) async fn overwrite(client: &Client, name: &str, value: &str) -> Result<()> {
-    while !replace(client, client.bookmark(name).await?, value.into()).await? {}
-    Ok(())
 }

@@ -103,12 +103,8 @@ impl Sketch {
     /// Whether over half of the rows of one are in the other, however often.
     pub fn shares_most(&self, other: &Self) -> bool {
         let found = other.hashes().filter(|it| self.found.contains(it)).count();
-        found >= TELLING && 2 * found > other.counts.len() || self.shares_most_sampled(other)
-    }
-
-    /// The same, by their samples alone.
-    pub fn shares_most_sampled(&self, other: &Self) -> bool {
-        self.is_most_of_one(other, self.shared_with(other))
+        found >= TELLING && 2 * found > other.counts.len()
+            || self.is_most_of_one(other, self.shared_with(other))
     }
 
     /// Whether it has every row of `other` at least as often, as a later export of a growing table does.

@@ -5,7 +5,6 @@
 use std::collections::BTreeMap;
 use std::fs::File;
 use std::io::BufRead;
-use std::io::ErrorKind::{NotADirectory, NotFound, PermissionDenied};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -74,7 +73,8 @@ impl Source {
             );
         }
         ensure!(!sources.is_empty(), "nothing was sent, because no file has anything in it");
-        refuse_uncommitted(&sources).context("nothing was sent")?;
+        let open = |path: &Path| Self::under(path)?.0.pop().context("it is no file")?.open();
+        refuse_uncommitted(sources.iter().map(|it| &*it.path), open).context("nothing was sent")?;
         Ok((sources, skipped))
     }
 
@@ -106,7 +106,7 @@ impl Source {
     }
 
     /// In no order. Also says whether `name` is a folder.
-    pub(super) fn under(name: &Path) -> Result<(Vec<Self>, bool)> {
+    fn under(name: &Path) -> Result<(Vec<Self>, bool)> {
         if let Some(url) = bucket::url_of(name) {
             let (objects, is_folder) = bucket::list(url)?;
             let source = |it: Object| Self {
@@ -161,20 +161,6 @@ impl Source {
             Some(object) => object.download(),
             None => Ok(File::open(&self.path)?),
         }
-    }
-}
-
-/// The names of the files and folders right in a `folder`, on a disk or in a bucket. There are none if it is missing,
-/// or may not be read.
-pub(super) fn names_in(folder: &Path) -> Result<Vec<String>> {
-    if let Some(url) = bucket::url_of(folder) {
-        return bucket::names_in(url);
-    }
-    match Path::new(".").join(folder).read_dir() {
-        Err(it) if matches!(it.kind(), NotFound | NotADirectory | PermissionDenied) => {
-            Ok(Vec::new())
-        }
-        entries => entries?.map(|it| Ok(it?.file_name().to_string_lossy().into())).collect(),
     }
 }
 

@@ -243,22 +243,26 @@ impl<'a> Start<'a> {
         Ok(())
     }
 
-    /// Refuses a new file whose sampled rows are all in a larger one of the same command.
+    /// Refuses a file whose sampled rows are all in another of the same command, or mostly, however often. The parts of
+    /// one table may well be so, but the same bytes can be two exports that overlap.
     fn refuse_parts(&self, earlier: &Earlier) -> Result<()> {
-        let mut by_first = HashMap::<u64, Vec<&CheckedFile>>::new();
-        for file in self.files {
-            file.sketch.hashes().take(1).for_each(|it| by_first.entry(it).or_default().push(file));
+        let mut by_hash = HashMap::<u64, Vec<usize>>::new();
+        for (place, file) in self.files.iter().enumerate() {
+            file.sketch.sampled().for_each(|it| by_hash.entry(it).or_default().push(place));
         }
         let is_new = |file: &CheckedFile| !earlier.records.contains_key(&file.key);
         for whole in self.files {
             let hashes = whole.sketch.hashes().chain(whole.sketch.found());
-            for part in hashes.filter_map(|it| by_first.get(&it)).flatten() {
-                let events = whole.events.as_ref().zip(part.events.as_ref());
+            let sharing = BTreeSet::from_iter(hashes.filter_map(|it| by_hash.get(&it)).flatten());
+            for part in sharing.into_iter().map(|&it| &self.files[it]) {
+                let (events, sample) =
+                    (whole.events.as_ref().zip(part.events.as_ref()), &part.sketch);
                 ensure!(
-                    part.rows >= whole.rows
+                    part.key == whole.key
                         || !is_new(whole) && !is_new(part)
-                        || !whole.sketch.has_sample_of(&part.sketch)
-                        || events.is_some_and(|(one, other)| one.differ_from(other)),
+                        || events.is_some_and(|(one, other)| one.differ_from(other))
+                        || !whole.sketch.has_sample_of(sample)
+                            && !whole.sketch.shares_most(&sample.shortened()),
                     "nothing was sent, because {} may be a part of {}, {COUNT_TWICE}",
                     part.path.display(),
                     whole.path.display()
@@ -343,15 +347,11 @@ impl<'a> Start<'a> {
             let hashes = file.sketch.hashes().chain(file.sketch.found()).chain(events.hashes());
             let sharing = hashes.filter_map(|hash| by_hash.get(&hash)).flatten();
             let sharing = BTreeSet::from_iter(sharing).into_iter().map(|&place| &others[place]);
-            let may_repeat = |it: &Other| match is_of_another_load(it.key) {
-                true => {
-                    file.sketch.holds(&it.sketch)
-                        || file.sketch.shares_most(&it.sketch) && !events.differ_from(&it.events)
-                }
-                // Among the parts of one table, a large one may well hold every pair of a small one.
-                false => {
-                    file.sketch.shares_most_sampled(&it.sketch) && !events.differ_from(&it.events)
-                }
+            // The files of one command are left to `refuse_parts`.
+            let may_repeat = |it: &Other| {
+                is_of_another_load(it.key)
+                    && (file.sketch.holds(&it.sketch)
+                        || file.sketch.shares_most(&it.sketch) && !events.differ_from(&it.events))
             };
             let overlaps = |it: &Other| events.overlap(&it.events);
             let alike = sharing

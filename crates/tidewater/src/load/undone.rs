@@ -9,8 +9,9 @@ use anyhow::{Context, Result, bail};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::checked::CheckedFile;
+use super::clearing::{each_change, has_unlinks};
 use super::columns::Columns;
-use super::pairs::{Change, Op, changes_pairs, each_change, has_unlinks};
+use super::pairs::{Change, Op};
 use super::sender::Saved;
 use super::standing::last_epoch;
 use crate::Timestamp;
@@ -69,7 +70,7 @@ pub async fn refuse_undone(
     let is_skipped = |it: usize| saved[it].was_loaded && files[it].rows > 0;
     let unlinks = (0..files.len()).any(|it| is_skipped(it) && has_unlinks(&files[it], columns));
     let is_asked = unlinks || is_one_request && (0..files.len()).any(is_skipped);
-    if !is_asked || !changes_pairs(columns) {
+    if !is_asked || !columns.changes_pairs() {
         return Ok(());
     }
     let epoch = last_epoch(client).await?;

@@ -1,0 +1,46 @@
+# What `load` remembers, and when it asks
+
+**Clients and operators.** Where the same bytes can be old rows or new ones, `load` refuses them and names the word that
+lets it go on.
+
+## The problem
+
+`load` knows a file by its rows. Independent tests found that it then skipped a second correction, applied an extract
+twice, and lost a keyed source's era in a copy, each time with success. In the first two, two identical inputs need
+different results.
+
+## A file that is skipped
+
+| Option | Outcome |
+|---|---|
+| Apply it again | Not built. A command that is repeated after a failure would undo later corrections. |
+| Tell the same file from a new one by its name and time | Not built. A script may write each correction to one name, and a copy of a folder has new times. |
+| Fail if any skipped row no longer stands | Not built. One unlink would fail every later load of a growing folder, and a script of daily files could not find its place after a restore. |
+| Always ask about unlinks, and about links only if the command names nothing but loaded files | Chosen. A folder, an `--at` and a restore each show that old files are expected. |
+
+The job keeps sums, so a removal from a pair that is still linked shows nothing by itself. The pair is therefore also
+read as of the file's own epoch, and passes if it has not changed. Once that epoch has expired, such a file is refused.
+
+## A file that may be a part of another
+
+Refusing every later load of links would remove all guessing. We refuse only those that a sample cannot clear, which is
+as safe for an extract, and lets days of about one size through. `--allow-overlap` could have been the word. But a
+script would then give it always, and lose the checks that catch a sorted copy. So `--new` turns off only this refusal.
+
+Two files that share under half of their rows still pass, unless a column tells that they share events.
+
+## A keyed source's era and key
+
+| Option | Outcome |
+|---|---|
+| Keep them in the job, as rows of a source of their own | Not built. Any horizon makes each epoch search a part of the keys, both clients would have to send them, and sources from 0.6 would have none. |
+| Have `load` work the era out from an export's versions | Not built. A user's own versions may have 32 digits too, and the key's columns would still be lost. |
+| Export the bookmarks with the horizons | Chosen. They are exact, and exist for old sources. Only `load` restores them. |
+
+## Marks of deletion in other languages
+
+This is not fixed. A build of `load` that refused every unread column until it was named failed 19 of 126 tests of
+loading, among them `test_ordinary_files_are_taken`. It would not have covered HTTP, Python or the connector, and the
+only option that names a column also turns off the check of its cells. Remembering the answer spares later loads, but
+not the first one of each documented program. `geloescht` and `geprueft` hold the same cells, so no rule on cells can
+tell them apart. What is left is to declare each source once, for every way in.
