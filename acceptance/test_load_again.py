@@ -71,6 +71,7 @@ def test_a_second_unlink_of_a_pair_is_refused_once_it_has_been_linked_again(node
         node.client.send([row], input=link)
         node.finish()
         node.refuse("would now change the link between", *words)
+        node.refuse("would now change", *words, node.write("new.csv", text.replace("9", "8")), "--allow-overlap")
         node.load(*words[:-1], f"again-{tag}")
         assert pairs(node, link) == []
 

@@ -91,7 +91,9 @@ def test_folders_are_read_as_columns_and_in_one_order(node: Loader, put: Put) ->
     node.load(f"{regions}/region=0", "--input", "flags")
 
 
-def test_keyed_files_are_refused_if_their_numbers_and_their_letters_disagree_about_a_key(node: Loader, put: Put) -> None:
+def test_keyed_files_are_refused_if_their_numbers_and_their_letters_disagree_about_a_key(
+    node: Loader, put: Put
+) -> None:
     days = put("days", {"day=9/a.csv": card(1, 8), "day=10/a.csv": card(1, 9)})
     node.refuse("give a key different rows", days, *BY_ID)
     node.refuse("give a key different rows", f"{days}/day=10/a.csv", f"{days}/day=9/a.csv", *BY_ID)

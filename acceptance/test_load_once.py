@@ -14,7 +14,7 @@ from urllib.parse import parse_qs, urlencode, urlsplit
 import pyarrow
 import pytest
 import urllib3
-from loader import PROGRAM, Loader, as_parquet
+from loader import PROGRAM, Loader, NotRefused, as_parquet
 
 EPOCHS_THAT_FORGET = 305
 
@@ -421,3 +421,9 @@ def test_a_load_overrides_no_vote_that_waits_for_its_batches(node):
         node.client.send([(1, 2, 1)], epoch=0, batch_id=("feed", 0))
         assert load.wait() == 0
     assert node.client.wait_for(0).changes == 2
+
+
+@pytest.mark.xfail(strict=True, raises=NotRefused, reason="new rows may well repeat a few old ones")
+def test_known_bug_files_that_share_a_few_of_their_rows_are_both_applied(node: Loader) -> None:
+    node.load(node.write("a.csv", links(range(5000))))
+    node.refuse("nothing was sent", node.write("b.csv", links(range(4500, 9500))))

@@ -209,6 +209,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |
 | [typed-cells](typed-cells.md) | A comparison is made by value or refused, and a running feed skips a bad id where a load refuses it. |
 | [views-language](views-language.md) | The parser, binder and evaluator of views exist as a patch, and equal PostgreSQL. No table is stored yet, and nothing is within a user's reach. |
+| [what-load-remembers](what-load-remembers.md) | Where the same bytes can be old rows or new ones, `load` refuses them and names the word that lets it go on. |
 
 ## Measuring and testing
 

@@ -199,7 +199,7 @@ def _spelled(key: Sequence[str]) -> str:
 
 
 def _next_era(last: str) -> str:
-    """It is no less than the time in microseconds, since an export takes no bookmark to a new cluster."""
+    """It is no less than the time in microseconds, since an earlier release's export has versions, but no era."""
     return f"{max(time.time_ns() // 1000, int(last.partition(' ')[0] or 0) + 1)} {secrets.token_hex(8)}"
 
 

@@ -59,9 +59,12 @@ pub fn refuse_two_orders(files: &[Arc<CheckedFile>], columns: &Columns) -> Resul
     Ok(())
 }
 
-/// For each part of the path, its runs of other bytes, each with the length and the digits of the number after it.
-fn by_number(path: &Path) -> Vec<Vec<(&[u8], usize, &[u8])>> {
-    fn runs(mut name: &[u8]) -> Vec<(&[u8], usize, &[u8])> {
+/// Some bytes of a name that are no digits, and then the length and the digits of the number after them.
+type Run<'a> = (&'a [u8], usize, &'a [u8]);
+
+/// The runs of each part of the path.
+fn by_number(path: &Path) -> Vec<Vec<Run<'_>>> {
+    fn runs(mut name: &[u8]) -> Vec<Run<'_>> {
         let mut runs = Vec::new();
         while !name.is_empty() {
             let mut take = |test: fn(&u8) -> bool| {

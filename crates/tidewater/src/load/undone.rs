@@ -76,7 +76,6 @@ pub async fn refuse_undone(
     let epoch = last_epoch(client).await?;
     let now = epoch.closed_at.as_deref().and_then(Timestamp::not_before);
     let now = now.unwrap_or(Timestamp::LAST_WRITABLE);
-    let then = saved.iter().map(|it| it.epoch).max().unwrap_or_default();
     let mut effects = effects(files, columns)?;
     effects.retain(|it| is_skipped(it.file) && (it.clears || is_one_request));
     let confirm = async |effect: Effect| {
@@ -89,9 +88,9 @@ pub async fn refuse_undone(
                 format!("{path} was loaded before, and its pairs may have changed since; {advice}")
             })?,
         };
-        if effect.would_change(held, now)
-            && self::held(client, then, &effect.ids).await.ok() != Some(held)
-        {
+        // A second removal may end a link that the first rightly left, so such a pair must also have changed since.
+        let then = self::held(client, saved[effect.file].epoch, &effect.ids);
+        if effect.would_change(held, now) && (effect.clears || then.await.ok() != Some(held)) {
             bail!(
                 "{path} was loaded before, so it was not applied, but its rows would now change the link \
                  between `{}` and `{}`; {advice}",
