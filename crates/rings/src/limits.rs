@@ -26,6 +26,10 @@ pub struct Limits {
     pub workers_a_second_middle: u32,
     /// A tree that shares so many accounts has its edges kept by its neighbours' middles.
     pub heavy: u32,
+    /// A worker with so many ports, most of them free, gives a tree one of another class before it makes more.
+    pub sparse_ports: u32,
+    /// The labels of no more ports than this are stored as narrow ones. A checkpoint needs as many as saved it.
+    pub narrow_ports: u32,
     /// A ring of so many accounts is a *giant*: its trees are not told when its name or size changes.
     pub giant: u32,
     /// Each tree is offered a move, or a merge with a neighbour, once in so many epochs.
@@ -45,6 +49,8 @@ pub struct Limits {
     pub listed_one_in: u64,
     /// How many slots a read of them all takes at a time.
     pub page: u32,
+    /// About how many link ends a read takes at a time.
+    pub ends: usize,
     /// Roughly how many messages a worker handles before it gives its thread back.
     pub step: usize,
 }
@@ -62,6 +68,8 @@ impl Default for Limits {
             second_middles: 6,
             workers_a_second_middle: 15,
             heavy: 16,
+            sparse_ports: 1 << 21,
+            narrow_ports: u32::MAX,
             giant: 256,
             sweep: 7,
             moved: 256,
@@ -71,6 +79,7 @@ impl Default for Limits {
             in_flight: 1 << 18,
             listed_one_in: 64,
             page: 1 << 16,
+            ends: 1 << 17,
             step: 1 << 13,
         }
     }
@@ -102,6 +111,9 @@ impl Limits {
             page: one_of(&[7, 50, 10_000]),
             second_middles: [0, 2, 2, 3][mix(random.get_seed()) as usize % 4],
             workers_a_second_middle: 1,
+            sparse_ports: [0, 8, 1 << 21][(mix(random.get_seed()) >> 8) as usize % 3],
+            ends: [3, 40, 1 << 17][(mix(random.get_seed()) >> 24) as usize % 3],
+            narrow_ports: [2, 5, 50, u32::MAX][(mix(random.get_seed()) >> 16) as usize % 4],
         }
     }
 }
