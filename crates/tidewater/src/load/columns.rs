@@ -12,6 +12,17 @@ const USUAL_INPUT: &str = "links";
 /// The one that events are loaded into.
 const INPUT_OF_EVENTS: &str = "sightings";
 
+/// The inputs whose rows change pairs, each with its columns.
+const OF_PAIRS: [(&str, &[&str]); 4] = [
+    ("links", &["from", "to", "delta"]),
+    ("sightings", &["from", "to", "until"]),
+    (UNLINKS, &["from", "to"]),
+    (LOG, &["op", "from", "to", "until"]),
+];
+pub(super) const UNLINKS: &str = "unlinks";
+/// The one that mixes them.
+pub(super) const LOG: &str = "pair_changes";
+
 /// An input, and the names that its columns have in the files.
 pub struct Columns {
     pub input_name: String,
@@ -26,6 +37,7 @@ pub struct Columns {
     pub(super) prefixes: Vec<Option<String>>,
     /// Those kinds, and the cluster's.
     pub(super) kinds: Vec<String>,
+    pub(super) has_numeric_ids: bool,
     /// The user's word that even a very large sum counts changes.
     pub allows_large_sums: bool,
 }
@@ -94,6 +106,7 @@ impl Columns {
             input_name: input_name.into(),
             prefixes: vec![None; input.columns().len()],
             kinds: Vec::new(),
+            has_numeric_ids: false,
             input,
             wanted: wanted.allowing(&vouched),
             vouched,
@@ -122,6 +135,18 @@ impl Columns {
     /// Whether a row that is applied twice does no more than once, so that files may overlap.
     pub fn are_repeats_harmless(&self) -> bool {
         self.mapping.is_some() || self.input.is_setting() || self.input_name == KEYED_LINKS
+    }
+
+    /// Whether it is one of the rings job's inputs of pairs.
+    pub fn changes_pairs(&self) -> bool {
+        OF_PAIRS.contains(&(&*self.input_name, self.input.columns()))
+    }
+
+    /// Whether a row that is applied twice in a row counts twice, as a delta does.
+    pub fn do_repeats_count(&self) -> bool {
+        let is_idempotent =
+            self.changes_pairs() && [INPUT_OF_EVENTS, UNLINKS].contains(&&*self.input_name);
+        !self.are_repeats_harmless() && !is_idempotent
     }
 
     /// Looks for a link and a `key` in the files, in place of the input's columns. Returns the key's places.
@@ -174,6 +199,7 @@ impl Columns {
         let kinds = by_column(&self.input_name, &self.input, "--kinds", "KIND", kinds)?;
         self.kinds =
             kinds.iter().flatten().map(|&it| it.into()).chain(ids.kinds().to_vec()).collect();
+        self.has_numeric_ids = ids.are_numbers();
         self.prefixes = kinds.into_iter().map(|kind| kind.map(|it| format!("{it}:"))).collect();
         Ok(())
     }
