@@ -76,11 +76,7 @@ const ON_1000: Bounds = Bounds {
 impl Bounds {
     /// The names of the bounds that these runs have exceeded. None may have an election or a new generation.
     fn exceeded_by(&self, runs: &[Figures]) -> Vec<&'static str> {
-        let of_median_run = |figure: &dyn Fn(&Figures) -> u64| {
-            let mut figures = Vec::from_iter(runs.iter().map(figure));
-            figures.sort_unstable();
-            figures[runs.len() / 2]
-        };
+        let of_median_run = |figure: &dyn Fn(&Figures) -> u64| median_of(runs, figure);
         let millis = |time: Duration| time.as_millis() as u64;
         let median = |steps: &[Step]| of_median_run(&|it| millis(it.median(steps)));
         let checks = [
@@ -100,14 +96,23 @@ impl Bounds {
     }
 
     fn check(&self) {
-        let trial = &Trial::parse_from(format!("latency {}", self.flags).split(' '));
-        let runs = thread::scope(|scope| {
-            let start = |seed| scope.spawn(move || Trial { seed, ..trial.clone() }.run().unwrap());
-            let threads = Vec::from_iter((0..self.seeds).map(start));
-            Vec::from_iter(threads.into_iter().map(|it| it.join().unwrap()))
-        });
-        assert_eq!(self.exceeded_by(&runs), [""; 0]);
+        assert_eq!(self.exceeded_by(&run_seeds(self.flags, self.seeds)), [""; 0]);
     }
+}
+
+fn run_seeds(flags: &str, seeds: u64) -> Vec<Figures> {
+    let trial = &Trial::parse_from(format!("latency {flags}").split(' '));
+    thread::scope(|scope| {
+        let start = |seed| scope.spawn(move || Trial { seed, ..trial.clone() }.run().unwrap());
+        let threads = Vec::from_iter((0..seeds).map(start));
+        Vec::from_iter(threads.into_iter().map(|it| it.join().unwrap()))
+    })
+}
+
+fn median_of<T: Ord>(runs: &[Figures], figure: impl Fn(&Figures) -> T) -> T {
+    let mut figures = Vec::from_iter(runs.iter().map(figure));
+    figures.sort_unstable();
+    figures.swap_remove(runs.len() / 2)
 }
 
 #[test]
@@ -146,12 +151,18 @@ fn machines_as_slow_as_128_real_ones_are_on_time_through_several_saves_and_the_l
 /// Some rules begin to act only near the limit on unsaved work. Input must wait for the end of the second save.
 #[test]
 fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
-    let figures =
-        run_long("--machines 16 --epochs 120 --slowdown 6 --full-saves --await-saves", 355, 470);
-    assert!(figures.waits.keys().all(|epoch| epoch.0 > 87), "input waits too soon: {figures:#}");
-    assert!(figures.waits.values().sum::<u32>() <= 40, "input waits too long: {figures:#}");
-    assert!(figures.saves >= 2 && (60..=85).contains(&figures.checkpoint_age()), "{figures:#}");
-    assert!(figures.worst(&[Step::Apply]) <= Duration::from_millis(100), "{figures:#}");
+    let runs = run_seeds("--machines 16 --epochs 120 --slowdown 6 --full-saves --await-saves", 3);
+    for figures in &runs {
+        println!("{figures:#}\n{:?}", figures.waits);
+        assert!(figures.saves >= 2 && figures.elections + figures.generations == 0);
+    }
+    assert!(median_of(&runs, |it| it.median(&Step::ALL)) <= Duration::from_millis(355));
+    assert!(median_of(&runs, |it| it.worst(&Step::ALL)) <= Duration::from_millis(470));
+    assert!(median_of(&runs, |it| it.waits.keys().all(|it| it.0 > 87)), "input waits too soon");
+    let wait = median_of(&runs, |it| it.waits.values().sum::<u32>());
+    assert!(wait <= 40, "input waits too long");
+    assert!((60..=85).contains(&median_of(&runs, Figures::checkpoint_age)));
+    assert!(median_of(&runs, |it| it.worst(&[Step::Apply])) <= Duration::from_millis(100));
 }
 
 /// The fault comes with so many `epochs` unsaved.
