@@ -1,7 +1,8 @@
 //! The guard on latency at size. `cargo xtask sim latency --machines N` prints the figures of each run.
 //!
 //! Seeds differ by about a twentieth, and any change of timing acts as a new seed. So each bound holds the median of
-//! several, and is a little above what that gives. Lower the bounds with each gain. A change that needs them raised
+//! several, and is a little above what that gives. No seed may be a quarter over it.
+//! Lower the bounds with each gain. A change that needs them raised
 //! is a slowdown, and the journal must say what it buys.
 
 use std::thread;
@@ -48,6 +49,16 @@ const ON_128: Bounds = Bounds {
     busiest_packets: 3200,
 };
 
+/// More replicas would hide a slow one.
+const ON_128_IN_TWO_REPLICAS: Bounds = Bounds {
+    flags: "--machines 128",
+    in_all: 116,
+    to_compute: 58,
+    to_announce: 34,
+    busiest_packets: 4200,
+    ..ON_128
+};
+
 const ON_250_SMALL: Bounds = Bounds {
     flags: "--machines 250 --cores 1 --epochs 8 --weight 96 --shape identity-skewed",
     seeds: 3,
@@ -76,7 +87,7 @@ const ON_1000: Bounds = Bounds {
 impl Bounds {
     /// The names of the bounds that these runs have exceeded. None may have an election or a new generation.
     fn exceeded_by(&self, runs: &[Figures]) -> Vec<&'static str> {
-        let of_median_run = |figure: &dyn Fn(&Figures) -> u64| median_of(runs, figure);
+        let of_median_run = |figure: &dyn Fn(&Figures) -> u64| judged(runs, figure);
         let millis = |time: Duration| time.as_millis() as u64;
         let median = |steps: &[Step]| of_median_run(&|it| millis(it.median(steps)));
         let checks = [
@@ -109,6 +120,11 @@ fn run_seeds(flags: &str, seeds: u64) -> Vec<Figures> {
     })
 }
 
+/// The median run's figure, or four fifths of the worst run's if that is more.
+fn judged(runs: &[Figures], figure: impl Fn(&Figures) -> u64) -> u64 {
+    median_of(runs, &figure).max(runs.iter().map(&figure).max().unwrap() * 4 / 5)
+}
+
 fn median_of<T: Ord>(runs: &[Figures], figure: impl Fn(&Figures) -> T) -> T {
     let mut figures = Vec::from_iter(runs.iter().map(figure));
     figures.sort_unstable();
@@ -123,6 +139,11 @@ fn announcements_are_as_quick_as_they_were_on_16_machines() {
 #[test]
 fn announcements_are_as_quick_as_they_were_on_128_machines() {
     ON_128.check();
+}
+
+#[test]
+fn announcements_are_as_quick_as_they_were_on_128_machines_in_two_replicas() {
+    ON_128_IN_TWO_REPLICAS.check();
 }
 
 #[test]
@@ -156,13 +177,13 @@ fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
         println!("{figures:#}\n{:?}", figures.waits);
         assert!(figures.saves >= 2 && figures.elections + figures.generations == 0);
     }
-    assert!(median_of(&runs, |it| it.median(&Step::ALL)) <= Duration::from_millis(355));
-    assert!(median_of(&runs, |it| it.worst(&Step::ALL)) <= Duration::from_millis(470));
+    assert!(judged(&runs, |it| it.median(&Step::ALL).as_millis() as u64) <= 355);
+    assert!(judged(&runs, |it| it.worst(&Step::ALL).as_millis() as u64) <= 470);
     assert!(median_of(&runs, |it| it.waits.keys().all(|it| it.0 > 87)), "input waits too soon");
-    let wait = median_of(&runs, |it| it.waits.values().sum::<u32>());
+    let wait = judged(&runs, |it| it.waits.values().sum::<u32>().into());
     assert!(wait <= 40, "input waits too long");
     assert!((60..=85).contains(&median_of(&runs, Figures::checkpoint_age)));
-    assert!(median_of(&runs, |it| it.worst(&[Step::Apply])) <= Duration::from_millis(100));
+    assert!(judged(&runs, |it| it.worst(&[Step::Apply]).as_millis() as u64) <= 100);
 }
 
 /// The fault comes with so many `epochs` unsaved.

@@ -178,11 +178,8 @@ fn only_a_majoritys_clocks_advance_the_time_of_a_close_and_none_take_it_back() {
         if ahead != 3 {
             world.close(nodes[0], epoch).unwrap();
         } else {
-            let state = world.ledger(nodes[0]).state();
-            assert!(
-                state.time() <= Some(tidewater_ledger::Timestamp(0) + world.now),
-                "unconfirmed"
-            );
+            let time = world.ledger(nodes[0]).state().time().unwrap();
+            assert!(time <= tidewater_ledger::Timestamp(0) + world.now, "unconfirmed");
             let (epoch, at) = (tidewater_progress::Epoch(epoch), tidewater_ledger::CloseAt::Now);
             world.call(nodes[0], |ledger, now| ledger.close_at(epoch, None, at, now)).unwrap();
         }
