@@ -200,6 +200,11 @@ def test_a_verdict_that_is_pending_does_not_hide_those_that_clear_an_account(nod
         for saved in as_parquet(table), as_feather(table), lines(*table.to_pylist()):
             node.refuse("may say otherwise", node.write("a", saved), "--input", "flags")
     node.load(node.write("a", as_parquet(pa.table({"account": accounts, "cases": range(6)}))), "--input", "flags")
+    for reasons in "chargeback,mule,-", "high,low,0", "male,male,F", "BOM,DEL,BLR", "web,app,-1":
+        rows = "".join(f"customer:{at},{it}\n" for at, it in enumerate(reasons.split(",")))
+        node.load(node.write("a", f"account,reason\n{rows}"), "--input", "flags", "--tag", reasons)
+        links = node.write("a", "to,from,via\n" + "".join(f"device:a,{it}\n" for it in rows.split()))
+        node.load(links, "--tag", reasons)
     node.refuse("`sum`", node.write("a", "from,to,sum\ncustomer:7,device:a,-1\n"), "--key", "from,to", "--source", "s")
     assert customers(node, "flags") == list(range(6))
 
@@ -259,7 +264,7 @@ def test_ignoring_every_extra_column_keeps_a_keyed_rows_own(node: Loader) -> Non
 def test_send_keyed_judges_rows_as_load_does_and_a_refusal_bars_no_versions(node: Loader) -> None:
     for more, cause in (
         ({"bank": "nan"}, "join strangers"),
-        ({"bank": ""}, "'bank'"),
+        ({"bank": ""}, "'bank'.*allow_ids"),
         ({"meta": {"deleted": True}}, "deleted"),
         ({"version": 1}, "give `version`"),
     ):
@@ -271,6 +276,8 @@ def test_send_keyed_judges_rows_as_load_does_and_a_refusal_bars_no_versions(node
     rows = [it | {"bank": "b", "meta": {"deleted": True}} for it in rows]
     for sent in rows, pa.Table.from_pylist(rows):
         node.client.send_keyed(sent, source="cards", key=["bank", "id"], version="v", ignore="meta.deleted")
+    for sent in [card(1, bank="")], pa.Table.from_pylist([card(1, bank="")]):
+        node.client.send_keyed(sent, source="banks", key=["bank", "id"], allow_ids=[""])
     assert customers(node, "rings") == [1]
 
 

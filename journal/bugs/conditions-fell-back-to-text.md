@@ -16,4 +16,8 @@ unit.
 **A sibling.** In CSV with semicolons, `1.250` was less than 500. Such a cell is now refused if it matters whether its
 point groups thousands.
 
+**A regression.** The first fix doubted every string that spelt a number, so a payer's zip code of `0` stopped
+`zip <> '00000'`, as an independent test of it found. JSON's strings are now no numbers, and a literal that begins with
+a letter is text.
+
 **Test.** `test_every_way_in_gives_duckdbs_links`, `test_a_condition_that_one_way_in_refuses_is_refused_by_all`.

@@ -87,7 +87,9 @@ class Keying:
             try:
                 judge(self._deletions(rows, name, "0" if {"", "*"} & {*allow_ids} else ""))
             except Refused as error:
-                raise Refused(f"in the key's column {name!r}: {error}") from error
+                blank = "it is empty or missing; if an empty text is a real part of the key, give `allow_ids=['']`"
+                cause = str(error).replace("column `op`: `delete` needs a key", blank)
+                raise Refused(f"in the key's column {name!r}: {cause}") from error
         if isinstance(self.version, str):
             return self
         era = Note(nodes, "era", self.source)

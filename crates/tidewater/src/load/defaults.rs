@@ -78,12 +78,20 @@ pub struct StandIn {
     pub name: String,
     missing: &'static Optional,
     has_opposite: bool,
-    /// Whether that was a word, and no mere digit or letter.
-    is_plain_opposite: bool,
+    /// The plainest way in which it has said the opposite.
+    opposite: Option<Spelling>,
+    has_same: bool,
     /// Its first values that mean neither.
     other_words: Vec<Vec<u8>>,
     /// Whether it has too many of those.
     is_varied: bool,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Spelling {
+    Character,
+    Number,
+    Word,
 }
 
 impl Defaults {
@@ -140,7 +148,8 @@ impl Defaults {
                 name: name.into(),
                 missing,
                 has_opposite: false,
-                is_plain_opposite: false,
+                opposite: None,
+                has_same: false,
                 other_words: Vec::new(),
                 is_varied: false,
             };
@@ -201,19 +210,30 @@ impl StandIn {
             Value::Float(_) | Value::Time(_) => return false,
             Value::Null => b"",
         };
+        if self.other_words.iter().any(|it| it == word) {
+            return !self.is_varied || self.missing.heeds_any_word;
+        }
         let is_word = word.len() > 1 && word[0].is_ascii_alphabetic();
         if has_word(self.missing.opposite, word) {
-            self.has_opposite |= is_word || !self.is_varied;
-            self.is_plain_opposite |= is_word;
-        } else if !has_word(self.missing.same, word) && !is_missing(word) && !self.is_varied {
+            self.opposite = self.opposite.max(Some(match word.last() {
+                _ if is_word => Spelling::Word,
+                Some(b'0' | b'1') => Spelling::Number,
+                _ => Spelling::Character,
+            }));
+        } else if has_word(self.missing.same, word) {
+            self.has_same = true;
+        } else if !is_missing(word) && !self.is_varied {
             // A verdict may be `pending`, but a column of any number or of many words holds none.
-            if !self.other_words.iter().any(|it| it == word) {
-                self.other_words.push(word.into());
-            }
+            self.other_words.push(word.into());
             self.is_varied =
                 !is_word || word.len() < 3 || self.other_words.len() > MOST_OTHER_WORDS;
-            self.has_opposite &= self.is_plain_opposite || !self.is_varied;
         }
+        self.has_opposite = match self.opposite {
+            None => false,
+            Some(_) if self.other_words.is_empty() => true,
+            Some(Spelling::Word) if self.missing.heeds_any_word => true,
+            Some(spelling) => spelling > Spelling::Character && self.has_same && !self.is_varied,
+        };
         !self.is_varied || self.missing.heeds_any_word
     }
 

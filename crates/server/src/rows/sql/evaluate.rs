@@ -136,6 +136,7 @@ fn with_quoted(
     let by_value = || Number::of_cell(cell)?.compare(number?);
     let (quoted, is_untyped) = (Value::Text(text), cells == Cells::Untyped);
     match cell {
+        Value::Text(own) if orders && is_only_text(text) => Some(own.cmp(text)),
         Value::Text(own) if orders && !is_untyped => time(cell).is_none().then(|| own.cmp(text)),
         _ if orders => cell.compare_as_text(quoted).filter(|_| !has_type(cell)),
         Value::Text(own) if own == text => Some(Ordering::Equal),
@@ -143,9 +144,11 @@ fn with_quoted(
             // A single letter or digit is as likely to be a code.
             let may_be_truth =
                 matches!(own, b"true" | b"false") || is_untyped && own.len().max(text.len()) > 1;
+            // An id of very many digits would equal its neighbours as a float.
+            let is_exact = number.is_some() && text.len() < 38;
             let is_in_doubt = may_be_truth
                 && quoted.truth().is_some_and(|it| cell.truth() == Some(it))
-                || is_untyped && number.is_some() && by_value() == Some(Ordering::Equal)
+                || is_untyped && is_exact && by_value() == Some(Ordering::Equal)
                 || looks_like_a_date(text) && time(cell).is_some();
             (!is_in_doubt).then(|| own.cmp(text))
         }
@@ -153,6 +156,14 @@ fn with_quoted(
         _ if quoted.truth().is_some() => Some(cell.truth()?.cmp(&quoted.truth()?)),
         _ => cell.compare_as_text(quoted),
     }
+}
+
+/// Whether no database would read it as a number or a time, so that its column holds text.
+fn is_only_text(text: &[u8]) -> bool {
+    let times = ["now", "today", "yesterday", "tomorrow", "epoch", "infinity"];
+    (text[0].is_ascii_alphabetic() || !text[0].is_ascii())
+        && !looks_like_a_date(text)
+        && !times.iter().any(|it| text.eq_ignore_ascii_case(it.as_bytes()))
 }
 
 /// Whether it has a year, or is three numbers with marks between them.
