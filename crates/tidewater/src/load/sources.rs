@@ -1,4 +1,6 @@
 //! The files that a command names: by themselves, as a folder, or in a bucket.
+//!
+//! A folder and a bucket become one list of paths, in the order of their parts, before any rule looks at them.
 
 use std::collections::BTreeMap;
 use std::fs::File;
@@ -11,11 +13,14 @@ use parking_lot::Mutex;
 use walkdir::WalkDir;
 
 use super::bucket::{self, Object};
-use super::lake::refuse_lake_table;
+use super::commits::refuse_uncommitted;
+use super::lake::refuse_lake_tables;
 use crate::rows::text_of;
 
 /// Even gzipped, a file with nothing in it is no longer than this.
 const EMPTY_BYTES: u64 = 256;
+/// Files are of about one size if they differ by less than this factor.
+const SIZE_STEP: u64 = 16;
 /// Where Spark and Hadoop keep the parts that they are still writing.
 const UNFINISHED: &str = "_temporary";
 
@@ -45,7 +50,10 @@ impl Source {
         let (mut sources, mut skipped) = (Vec::new(), 0);
         for (place, name) in names.iter().enumerate() {
             let blame = || format!("nothing was sent, because of {}", name.display());
-            let (found, is_folder) = Self::under(name).with_context(blame)?;
+            let (mut found, is_folder) = Self::under(name).with_context(blame)?;
+            found.sort_by(|one, other| one.path.cmp(&other.path));
+            let paths = Vec::from_iter(found.iter().map(|it| &*it.path));
+            refuse_lake_tables(&paths, name).with_context(blame)?;
             let before = sources.len();
             for source in found {
                 let is_skipped = match is_folder {
@@ -65,31 +73,41 @@ impl Source {
             );
         }
         ensure!(!sources.is_empty(), "nothing was sent, because no file has anything in it");
+        let open = |path: &Path| Self::under(path)?.0.pop().context("it is no file")?.open();
+        refuse_uncommitted(sources.iter().map(|it| &*it.path), open).context("nothing was sent")?;
         Ok((sources, skipped))
     }
 
-    /// What `read` makes of each, a few at a time. Rayon would begin another whenever one waits for its own tasks.
+    /// What `read` makes of those at these `places`, a few at a time. Rayon would begin another whenever one waits for
+    /// its own tasks.
     pub fn read_each<T: Send>(
-        sources: &[Self],
-        read: impl Fn(&Self) -> Result<T> + Sync,
-    ) -> Result<Vec<T>> {
+        places: &[usize],
+        read: impl Fn(usize) -> Result<T> + Sync,
+    ) -> Result<Vec<(usize, T)>> {
         let (next, done) = (AtomicUsize::new(0), Mutex::new(BTreeMap::new()));
         let work = || {
-            while let place = next.fetch_add(1, Relaxed)
-                && let Some(source) = sources.get(place)
-            {
-                let outcome = read(source).inspect_err(|_| next.store(sources.len(), Relaxed));
-                done.lock().insert(place, outcome);
+            while let Some(&place) = places.get(next.fetch_add(1, Relaxed)) {
+                let outcome = read(place).inspect_err(|_| next.store(places.len(), Relaxed));
+                done.lock().insert(place, outcome.map(|it| (place, it)));
             }
         };
-        let threads = rayon::current_num_threads().min(sources.len());
+        let threads = rayon::current_num_threads().min(places.len());
         std::thread::scope(|scope| (0..threads).for_each(|_| _ = scope.spawn(work)));
         done.into_inner().into_values().collect()
     }
 
-    /// Also says whether `name` is a folder.
+    /// Their places, in groups of about one size, from the smallest.
+    pub fn by_size(sources: &[Self]) -> Vec<Vec<usize>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for (place, source) in sources.iter().enumerate() {
+            groups.entry(source.bytes.checked_ilog(SIZE_STEP)).or_default().push(place);
+        }
+        groups.into_values().collect()
+    }
+
+    /// In no order. Also says whether `name` is a folder.
     fn under(name: &Path) -> Result<(Vec<Self>, bool)> {
-        if let Some(url) = name.to_str().filter(|it| it.starts_with(bucket::SCHEME)) {
+        if let Some(url) = bucket::url_of(name) {
             let (objects, is_folder) = bucket::list(url)?;
             let source = |it: Object| Self {
                 path: it.url().into(),
@@ -104,7 +122,7 @@ impl Source {
             return Ok((vec![Self::file(path)], false));
         }
         let mut files = Vec::new();
-        for entry in WalkDir::new(name).follow_links(true).sort_by_file_name() {
+        for entry in WalkDir::new(name).follow_links(true) {
             let entry = entry?;
             ensure!(entry.file_name() != UNFINISHED, unfinished());
             files.extend(entry.file_type().is_file().then(|| Self::file(entry.path())));
@@ -141,7 +159,7 @@ impl Source {
     pub fn open(&self) -> Result<File> {
         match &self.object {
             Some(object) => object.download(),
-            None => refuse_lake_table(&self.path).and_then(|()| Ok(File::open(&self.path)?)),
+            None => Ok(File::open(&self.path)?),
         }
     }
 }
