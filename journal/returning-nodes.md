@@ -40,8 +40,10 @@ message that could travel behind it.
 The trial patch tried every held batch again at each close. We wake only those of the next epoch, since the rest would
 race them for the room, and each loser would have been stored in vain.
 
-A batch that has lost its turn, as those of `ignored` do, is not tried again in the node. With many such senders, each
-round would store all their batches and commit one.
+**At first a batch whose room others had used up was refused,** unless an earlier epoch was being computed. One producer
+of 100,000 changes an epoch then still closed an epoch in each sleep, since its own batches raced each other. Such a
+batch is now admitted afresh, but only three times. With many senders of `ignored`, each round stores all their batches
+and commits one.
 
 A batch that finds the node's queue full still waits only 1 s. That refusal is how a client learns to send less at once.
 

@@ -14,7 +14,9 @@ so every client gains. An early batch waits for its epoch's turn. One that is sh
 being computed waits for their announcements. A batch that comes while the job is behind waits unread for 5 s, not 1.
 `holding_input` in `status` shows these waits, and so do `tidewater_held_batches` and `tidewater_held_seconds_total`.
 
-The backlog now clears in 1 s, with no `429`.
+A batch whose room was used up while it was being stored is admitted afresh.
+
+The backlog now clears in 1 s, with no `429`. With one producer of five times the rate, it takes 2 s.
 
 **Cost.** Such a batch is refused after 5 s in which the cluster makes no progress, where it was refused at once or
 after 1 s. Meanwhile it takes some of the room for uploads.

@@ -20,6 +20,10 @@ use crate::timings::QUEUE_TIMEOUT;
 /// Batches that are over one epoch from their turn may take half of the least room for uploads.
 const MOST_FAR_AHEAD_BYTES: usize = MAX_BODY_BYTES;
 
+/// How often a batch is admitted afresh after others have taken the room that it was given. Each time it is stored
+/// again, so many senders that keep taking each other's turns must be refused in the end.
+const MOST_RACES: u32 = 3;
+
 /// How far the cluster has come.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Progress {
@@ -43,16 +47,27 @@ impl Progress {
 pub(super) enum Awaited {
     Opening(Epoch),
     Announcement(Epoch),
+    /// The room that it was given has been used up since, and there may be more by now.
+    Nothing,
 }
 
 impl Awaited {
-    /// For a batch that was meant for `epoch`, and was offered at that `progress`.
-    pub(super) fn after(failure: &Failure, epoch: Epoch, progress: Progress) -> Option<Awaited> {
+    /// For a batch that was meant for `epoch`, and was offered at that `progress`. It counts the `races` that it loses.
+    pub(super) fn after(
+        failure: &Failure,
+        epoch: Epoch,
+        progress: Progress,
+        races: &mut u32,
+    ) -> Option<Awaited> {
         use ledger::Failure::{NoRoom, NoRoomAhead, NoRoomInDoubt};
         match *failure {
             // Only the next epoch's batches try again. The rest would race them for the room, and be stored in vain.
             Failure::Ledger(NoRoomAhead { open } | NoRoomInDoubt { ahead_of: Some(open) }) => {
                 Some(Awaited::Opening(open.next().max(Epoch(epoch.0.saturating_sub(1)))))
+            }
+            Failure::Ledger(NoRoom | NoRoomInDoubt { ahead_of: None }) if *races < MOST_RACES => {
+                *races += 1;
+                Some(Awaited::Nothing)
             }
             Failure::Ledger(NoRoom | NoRoomInDoubt { ahead_of: None })
             | Failure::Backpressure(Backpressure::Memory(_))
@@ -66,6 +81,7 @@ impl Awaited {
         match self {
             Awaited::Opening(epoch) => progress.open >= epoch,
             Awaited::Announcement(epoch) => progress.unannounced > epoch,
+            Awaited::Nothing => true,
         }
     }
 
@@ -80,7 +96,7 @@ impl Awaited {
         let mut seen = Progress::of(&view.borrow());
         let (until, is_far) = match self {
             Awaited::Opening(epoch) => (Until::Close, epoch > seen.open.next()),
-            Awaited::Announcement(_) => (Until::Job, false),
+            Awaited::Announcement(_) | Awaited::Nothing => (Until::Job, false),
         };
         if is_far && api.metrics.holds.bytes() + bytes > MOST_FAR_AHEAD_BYTES {
             return None;
