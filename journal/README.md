@@ -113,12 +113,13 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 
 | Entry | In short |
 |---|---|
+| [a-change-wins](a-change-wins.md) | Versions rise along each partition, so no position or time of a database can lose a row. Repeats are left out by the connector, which then checks that they were repeats. |
 | [admission](admission.md) | Size a node's window by how long batches take, share it fairly, and have producers halve theirs on `429`. |
 | [bounding-a-lapse](bounding-a-lapse.md) | While memory is nearly full, the ledger holds the time of a close to a limit that the job names. |
 | [checkpoint-reserve](checkpoint-reserve.md) | Have each disk keep as much room free as the ledger holds, so that the checkpoint that frees it fits. |
 | [cold-state](cold-state.md) | Texts of ids, alerts and the stages' history leave memory for a file that is only a cache of the checkpoint. |
 | [crowded-machines](crowded-machines.md) | Copy a late batch to a second node, and keep checkpoints out of queues and caches. Keeping cores awake was much slower. |
-| [debezium-versions](debezium-versions.md) | A row's version is its place in the database's log, so the cluster ignores a repeat without anybody recognizing it. |
+| [debezium-versions](debezium-versions.md) | A row's version is its place in the database's log, so the cluster ignores a repeat without anybody recognizing it. That was release 0.6. It lost rows, and [was replaced](a-change-wins.md). |
 | [decoding-work](decoding-work.md) | Charge a body for the bytes that it points at, and stop decoding when its request is dropped. |
 | [disk](disk.md) | Fragments go in plain append-only files, apart from the log. |
 | [kafka-client](kafka-client.md) | Use librdkafka for TLS, SASL and transactions, and keep the exactly-once rules on top of it. |
@@ -131,6 +132,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [memory-over-an-hour](memory-over-an-hour.md) | Memory levelled off in both runs, and neither had a lasting refusal. |
 | [moving-a-connector-to-keys](moving-a-connector-to-keys.md) | A connector that has sent signed rows switches to keyed rows in place, and epochs say `loading` until the operator has taken a snapshot and cleared the old sums. |
 | [node-memory](node-memory.md) | Stop the allocator rounding up and hoarding, and give memory back only when it is needed. |
+| [overflow-checks](overflow-checks.md) | A release checks the arithmetic of all our own crates. The cost is too small for the scorecard to show. |
 | [producer-names](producer-names.md) | Ration names that are kept for good, and let a session's name carry its age so that it can be dropped. |
 | [quick-machines](quick-machines.md) | Among hundreds of small machines, give the workers to the 72 with the shortest round trips. |
 | [replica-size](replica-size.md) | Size a large cluster's replicas by their workers, leave the other nodes idle, and send less where packets are costly. |
@@ -141,7 +143,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
 | [slow-clients](slow-clients.md) | When connections or buffers run out, evict a client that keeps the node waiting, but never from the older half. |
 | [slow-machines](slow-machines.md) | Move each role that an epoch waits for away from a machine that is short of CPU. |
-| [the-memory-guard](the-memory-guard.md) | At 95% of its budget a node takes no step and restores no chunk. The job fails only if the process then stops shrinking. |
+| [the-memory-guard](the-memory-guard.md) | At 95% of its budget a node takes no step and restores no chunk. If the process then stops shrinking, the cluster does without that node, or else halts the job. |
 | [threads](threads.md) | Threads that pass messages on ask for short time slices. |
 | [transport](transport.md) | One connection for each pair, with four lanes, given up after two seconds of silence. |
 | [unknown-parameters](unknown-parameters.md) | Check every query against the API's description, so that a misspelt parameter is never ignored. |
@@ -187,6 +189,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [shipping-ghosts](shipping-ghosts.md) | Ghosts were built as a new crate and swapped in whole. Shards are cheap, but the top's one thread could not keep up, so a few middle forests now take most of its work. |
 | [stages-around-the-rings](stages-around-the-rings.md) | Changes go straight to the rings, and an optional stage corrects the sums of the pairs that are sighted or may not connect. |
 | [stages-on-ghosts](stages-on-ghosts.md) | The stages read only the accounts whose ring has changed, and look for the rest of a ring when an alert needs it. A load now reserves for its close, and a high cost for each byte holds only for the input that showed it. |
+| [wide-labels](wide-labels.md) | A label that does not fit in 32 bits is stored apart, so format 19 opens as it is, and nothing wraps. |
 | [working-ahead](working-ahead.md) | The stages guess what only the close can tell, and put it right afterwards. |
 
 ## Clients and operators
@@ -206,7 +209,9 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [posting-alerts](posting-alerts.md) | A command posts alerts one at a time, and keeps its progress in a file. Whatever it leaves out, it names. |
 | [setting-the-time-back](setting-the-time-back.md) | Sightings lapse by the clocks, but those that a leap lapses are kept until the running time would have lapsed them. An operator can then set the time back. |
 | [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |
+| [typed-cells](typed-cells.md) | A comparison is made by value or refused, and a running feed skips a bad id where a load refuses it. |
 | [views-language](views-language.md) | The parser, binder and evaluator of views exist as a patch, and equal PostgreSQL. No table is stored yet, and nothing is within a user's reach. |
+| [what-load-remembers](what-load-remembers.md) | Where the same bytes can be old rows or new ones, `load` refuses them and names the word that lets it go on. |
 
 ## Measuring and testing
 

@@ -11,10 +11,11 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
-| [a-misspelt-field-of-json-events-lost-links](a-misspelt-field-of-json-events-lost-links.md) | A misspelt field of JSON events loses links |
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
+| [a-recovery-refuses-rows-that-need-a-price](a-recovery-refuses-rows-that-need-a-price.md) | A recovery refuses the rows that need a price |
 | [an-emptied-cluster-stays-nearly-full](an-emptied-cluster-stays-nearly-full.md) | An emptied cluster stays nearly full |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
+| [flags-slow-every-epoch](flags-slow-every-epoch.md) | Every epoch takes time for each flagged account |
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
 | [hung-readers-hold-up-look-ups](hung-readers-hold-up-look-ups.md) | One node's hung reading threads hold up every look-up |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
@@ -32,9 +33,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
+| [a-conversion-outgrew-the-memory](a-conversion-outgrew-the-memory.md) | An upgrade that converts the graph outgrew the memory |
 | [a-false-leap-was-believed-for-having-lasted](a-false-leap-was-believed-for-having-lasted.md) | A false leap of the clocks was believed for having lasted |
 | [a-node-that-was-away-fetched-all-that-was-saved](a-node-that-was-away-fetched-all-that-was-saved.md) | A node that was away fetched all that was saved |
-| [a-repeat-under-one-gtid-showed-old-rows](a-repeat-under-one-gtid-showed-old-rows.md) | A repeat under one GTID showed old rows |
 | [a-slow-clock-in-a-bare-majority-stops-time](a-slow-clock-in-a-bare-majority-stops-time.md) | A slow clock in a bare majority stopped the closing times |
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [checkups-took-more-than-their-share](checkups-took-more-than-their-share.md) | Checkups took more than their share of a slow link |
@@ -42,15 +43,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
 | [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
 | [kafka-counts-flattened-events-as-inserts](kafka-counts-flattened-events-as-inserts.md) | Flattened Debezium events counted as inserts |
-| [load-applies-a-small-extract-again](load-applies-a-small-extract-again.md) | `load` applied a small extract of a loaded file again |
 | [lossy-links-cost-a-needless-election-or-generation](lossy-links-cost-a-needless-election-or-generation.md) | Lossy links cost a needless election or generation |
 | [moving-the-owner-refused-input](moving-the-owner-refused-input.md) | Moving the chain's owner cost a full save, and input waited for it |
 | [node-cut-off-from-the-leader-serves-nothing](node-cut-off-from-the-leader-serves-nothing.md) | A node that was cut off from the leader alone served nothing |
 | [node-with-no-sound-detour-serves-nothing](node-with-no-sound-detour-serves-nothing.md) | A node with no sound detour to the leader serves nothing |
 | [old-disk-votes-while-leader-is-paused](old-disk-votes-while-leader-is-paused.md) | An old disk votes after 2 s, and an acknowledged batch is gone |
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
+| [one-shard-takes-a-growing-tree](one-shard-takes-a-growing-tree.md) | One shard takes much of a growing tree |
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
-| [progress-bar-hides-a-used-iterator](progress-bar-hides-a-used-iterator.md) | Python resent a wrapped iterator without its rows |
 | [replicas-were-restarted-in-turn-to-save](replicas-were-restarted-in-turn-to-save.md) | Replicas were restarted in turn to save, and none ever did |
 | [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
@@ -59,6 +59,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |
+| [status-said-that-a-finished-upgrade-was-undone](status-said-that-a-finished-upgrade-was-undone.md) | `status` said that a finished upgrade was undone |
 | [stranded-load-makes-a-recovery-late](stranded-load-makes-a-recovery-late.md) | A load that rests unsaved makes a recovery late |
 | [tests-can-pass-without-testing](tests-can-pass-without-testing.md) | Three tests could pass without reaching their case |
 | [tiny-costly-epochs-outrun-the-limit](tiny-costly-epochs-outrun-the-limit.md) | Tiny but costly epochs outrun the limit on unsaved work |
@@ -76,11 +77,18 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-conversion-ran-twice](a-conversion-ran-twice.md) | A conversion ran twice if a node came late to an upgrade |
+| [a-copied-keyed-source-forgot-its-era](a-copied-keyed-source-forgot-its-era.md) | A copy of a keyed source took loads that did nothing |
+| [a-debug-build-misread-a-releases-text-ids](a-debug-build-misread-a-releases-text-ids.md) | A debug build would have misread a release's text ids |
+| [a-dry-run-passed-what-load-refused](a-dry-run-passed-what-load-refused.md) | A dry run passed events that `load` refused |
 | [a-false-leap-lapsed-sightings-for-good](a-false-leap-lapsed-sightings-for-good.md) | A false leap of the clocks lapsed sightings for good |
+| [a-few-removals-killed-a-full-node](a-few-removals-killed-a-full-node.md) | A few removals killed a full node at every replay |
 | [a-first-load-of-many-merchants-outgrows-the-forecast](a-first-load-of-many-merchants-outgrows-the-forecast.md) | A first load of many merchants outgrew the memory forecast |
 | [a-forwarded-batch-got-503-for-want-of-room](a-forwarded-batch-got-503-for-want-of-room.md) | A forwarded batch got `503` for want of room |
 | [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
+| [a-keyed-folder-put-day-10-before-day-9](a-keyed-folder-put-day-10-before-day-9.md) | A keyed folder put `day=10` before `day=9` |
+| [a-keyed-load-from-another-folder-stayed-loading](a-keyed-load-from-another-folder-stayed-loading.md) | A keyed load that was repeated from another folder left its mark |
+| [a-keyed-load-ignored-its-folders](a-keyed-load-ignored-its-folders.md) | A keyed load ignored a folder named `until` |
 | [a-lapsed-key-passed-for-a-deletion](a-lapsed-key-passed-for-a-deletion.md) | A keyed link that had lapsed early could not be sent again after `set-time-back` |
 | [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
 | [a-late-request-undid-set-replicas](a-late-request-undid-set-replicas.md) | A paused node undid a later `set-replicas` |
@@ -89,14 +97,21 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-leaders-racing-clock-stopped-all-commits](a-leaders-racing-clock-stopped-all-commits.md) | A leader's racing clock stopped all commits |
 | [a-long-list-of-ignored-accounts-was-refused](a-long-list-of-ignored-accounts-was-refused.md) | A list of 300 ignored accounts was refused for good |
 | [a-long-recovery-left-survivors-idle](a-long-recovery-left-survivors-idle.md) | A long recovery left a third of the survivors idle |
+| [a-misspelt-field-of-json-events-lost-links](a-misspelt-field-of-json-events-lost-links.md) | A misspelt field of JSON events lost links |
+| [a-panic-in-the-forecast-ended-the-node](a-panic-in-the-forecast-ended-the-node.md) | A panic in a job's forecast ended the node |
 | [a-passed-snapshot-removed-nothing-in-silence](a-passed-snapshot-removed-nothing-in-silence.md) | A snapshot that a change had passed removed nothing, in silence |
+| [a-payer-could-stop-the-feed](a-payer-could-stop-the-feed.md) | A payer could stop the connector |
+| [a-pending-case-hid-the-cleared-ones](a-pending-case-hid-the-cleared-ones.md) | One `pending` case made `load` flag the cleared accounts |
 | [a-plan-miscounted-its-probes](a-plan-miscounted-its-probes.md) | A segment could believe that it had probed all its links out |
 | [a-probe-was-left-behind](a-probe-was-left-behind.md) | A probe was withdrawn twice, and another never |
 | [a-quote-in-a-header-drops-the-rows](a-quote-in-a-header-drops-the-rows.md) | A quote inside a name of a CSV header dropped the rows of an acknowledged batch |
 | [a-reelected-leader-knew-of-no-holds](a-reelected-leader-knew-of-no-holds.md) | A leader that restarted and led again knew of no holds |
+| [a-refused-keyed-load-took-an-era](a-refused-keyed-load-took-an-era.md) | A refused `load --key` barred versions from its source |
 | [a-released-load-of-flags-was-applied-again](a-released-load-of-flags-was-applied-again.md) | A file of flags that the last release had loaded was applied again |
 | [a-renamed-copy-of-a-backup-lost-its-ancestor](a-renamed-copy-of-a-backup-lost-its-ancestor.md) | After a restore from a renamed copy, `load` did not find its place |
 | [a-repeat-of-flattened-events-showed-old-rows](a-repeat-of-flattened-events-showed-old-rows.md) | A repeat of flattened events showed old rows |
+| [a-repeat-under-one-gtid-showed-old-rows](a-repeat-under-one-gtid-showed-old-rows.md) | A repeat under one GTID showed old rows |
+| [a-repeated-replace-emptied-its-source](a-repeated-replace-emptied-its-source.md) | `send_keyed(replace=True)` emptied its source when it was called again |
 | [a-replaced-leader-passed-for-lost-records](a-replaced-leader-passed-for-lost-records.md) | A replaced Kafka leader passed for lost records |
 | [a-restore-by-time-stopped-at-a-leap](a-restore-by-time-stopped-at-a-leap.md) | A restore by time stopped at a leap that had been set back |
 | [a-revoked-token-read-from-a-cut-off-node](a-revoked-token-read-from-a-cut-off-node.md) | A revoked token from `init` could read from a node that was cut off |
@@ -106,12 +121,14 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-row-number-hides-an-overlap](a-row-number-hides-an-overlap.md) | A row number hides the overlap of two exports |
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
 | [a-second-header-is-a-link](a-second-header-is-a-link.md) | With text ids, a second CSV header was loaded as a link |
+| [a-snapshots-floor-removed-rows-that-it-had](a-snapshots-floor-removed-rows-that-it-had.md) | A snapshot removed rows that it had |
 | [a-start-synced-its-files-one-by-one](a-start-synced-its-files-one-by-one.md) | A start synced its files one by one |
 | [a-stray-file-ended-the-archive](a-stray-file-ended-the-archive.md) | A stray file in the store passed for a later history |
 | [a-surplus-replica-waited-for-a-broken-one](a-surplus-replica-waited-for-a-broken-one.md) | A crash soon after `set-replicas 1` held up `remove-node` for five minutes |
 | [a-tight-disk-kept-text-ids-in-memory](a-tight-disk-kept-text-ids-in-memory.md) | On a tight disk, a restore kept all text ids in memory |
 | [a-trimmed-log-passed-for-damaged](a-trimmed-log-passed-for-damaged.md) | A log that had just been trimmed passed for damaged |
 | [a-wiped-node-beside-full-disks-was-never-rebuilt](a-wiped-node-beside-full-disks-was-never-rebuilt.md) | A replaced disk on a full cluster was never rebuilt |
+| [a-wrapped-id-named-another-account-among-text-ids](a-wrapped-id-named-another-account-among-text-ids.md) | With text ids, a wrapped `BIGINT UNSIGNED` named another account |
 | [a-wrong-name-in-a-certificate-took-two-minutes](a-wrong-name-in-a-certificate-took-two-minutes.md) | A wrong name in a certificate took two minutes to be reported |
 | [abandoned-reads-exhaust-memory](abandoned-reads-exhaust-memory.md) | Readers who hang up take a node past its memory budget |
 | [acknowledged-chain-kills-nodes-for-memory-at-every-replay](acknowledged-chain-kills-nodes-for-memory-at-every-replay.md) | A graph that is loaded until refused, in an epoch after 0, kills the nodes for memory at every replay |
@@ -121,7 +138,11 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [adding-nodes-deletes-the-last-readable-copy](adding-nodes-deletes-the-last-readable-copy.md) | Adding nodes deleted the last readable copy |
 | [alerts-stop-silently-in-a-rolling-upgrade](alerts-stop-silently-in-a-rolling-upgrade.md) | The stream of alerts goes silent in a rolling upgrade |
 | [an-expired-event-stopped-the-connector](an-expired-event-stopped-the-connector.md) | An expired event stopped the connector within a statement |
+| [an-export-of-links-killed-its-node](an-export-of-links-killed-its-node.md) | One export of links took a node past its memory |
+| [an-export-of-past-sightings-never-ended](an-export-of-past-sightings-never-ended.md) | An export of past sightings read the history 128 times |
+| [an-object-passed-for-a-null](an-object-passed-for-a-null.md) | An object in the wrong place passed for a null |
 | [an-old-build-took-over-above-a-new-checkpoint](an-old-build-took-over-above-a-new-checkpoint.md) | An old build took over again above a checkpoint that it could not read |
+| [an-ordinary-row-passed-for-a-second-header](an-ordinary-row-passed-for-a-second-header.md) | An ordinary row passed for a second header |
 | [an-outages-backlog-stayed-refused](an-outages-backlog-stayed-refused.md) | An outage's backlog of sightings stayed refused while any other batch fitted |
 | [an-unlucky-link-passed-for-a-poor-one](an-unlucky-link-passed-for-a-poor-one.md) | An unlucky link passed for a poor one |
 | [an-update-without-its-old-pair-was-applied](an-update-without-its-old-pair-was-applied.md) | An update that did not show its old pair was applied without keys |
@@ -129,7 +150,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [an-upgrade-rewrites-a-final-alert](an-upgrade-rewrites-a-final-alert.md) | An upgrade from release b7f5093d rewrote a final alert |
 | [archive-began-without-its-store](archive-began-without-its-store.md) | Epochs were lost to an archive whose first backup could not be written |
 | [archive-filled-the-smallest-disk](archive-filled-the-smallest-disk.md) | An outage of the store filled the smallest disk |
+| [assuming-took-a-missing-value-for-an-id](assuming-took-a-missing-value-for-an-id.md) | `assuming` took a missing value for an id |
 | [audit-log-missed-refusals-and-equal-actions](audit-log-missed-refusals-and-equal-actions.md) | The audit log missed a handler's refusals, and merged equal actions |
+| [avro-schemas-of-java-stopped-the-connector](avro-schemas-of-java-stopped-the-connector.md) | Avro schemas that Java writes stopped the connector |
 | [backfill-on-the-grid-is-refused-for-long](backfill-on-the-grid-is-refused-for-long.md) | On the grid, a bare majority refuses the end of a backfill for over 30 s |
 | [backfill-on-the-grid-sends-too-much](backfill-on-the-grid-sends-too-much.md) | On the grid, a backfill sends more than its budget |
 | [backlog-is-gone-one-epoch-early](backlog-is-gone-one-epoch-early.md) | A backlog's look-ups are gone one epoch early |
@@ -155,6 +178,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [commands-fail-late-on-unwritable-files](commands-fail-late-on-unwritable-files.md) | Two commands fail badly on files that cannot be written |
 | [commands-obey-another-inputs-bookmarks](commands-obey-another-inputs-bookmarks.md) | `load` and `replay` obeyed the bookmarks of another input |
 | [commas-become-part-of-text-ids](commas-become-part-of-text-ids.md) | Commas in a list of one column became part of its ids |
+| [conditions-fell-back-to-text](conditions-fell-back-to-text.md) | `--where` compared numbers and times as text, and rounded times |
 | [configuration-is-never-synced](configuration-is-never-synced.md) | The configuration, keys and `salvage.json` are never synced |
 | [connections-with-a-token-stop-all-input](connections-with-a-token-stop-all-input.md) | Connections that once showed a token stop all input |
 | [console-answers-for-another-id](console-answers-for-another-id.md) | The console answers for another id |
@@ -182,12 +206,18 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [debezium-crash-after-a-failover-brought-back-a-row](debezium-crash-after-a-failover-brought-back-a-row.md) | Debezium's crash after a MySQL failover brought back a deleted row |
 | [debezium-decimals-became-base64-ids](debezium-decimals-became-base64-ids.md) | Debezium's decimals became Base64 ids if the JSON had no schemas |
 | [debezium-first-snapshot-passed-for-a-second](debezium-first-snapshot-passed-for-a-second.md) | A table's only snapshot passed for a second |
+| [debezium-keys-were-taken-as-spelt](debezium-keys-were-taken-as-spelt.md) | One row had two keys, or all rows had one |
 | [debezium-large-transaction-stopped-the-connector](debezium-large-transaction-stopped-the-connector.md) | One large transaction stopped the connector for good |
+| [debezium-lost-an-insert-that-waited-for-a-delete](debezium-lost-an-insert-that-waited-for-a-delete.md) | An insert that waited for a delete was lost |
+| [debezium-lost-an-update-that-waited-for-a-lock](debezium-lost-an-update-that-waited-for-a-lock.md) | A MySQL update that waited for a lock was lost |
+| [debezium-lost-the-end-of-a-large-transaction](debezium-lost-the-end-of-a-large-transaction.md) | The end of a large transaction was lost |
 | [debezium-new-primary-key-left-old-links](debezium-new-primary-key-left-old-links.md) | A new primary key left a table's old links |
+| [debezium-one-table-went-to-two-sources](debezium-one-table-went-to-two-sources.md) | One table's rows went to two sources |
 | [debezium-repeat-after-a-new-default-counted-twice](debezium-repeat-after-a-new-default-counted-twice.md) | A repeat counted twice if an unread column had got a default |
 | [debezium-repeated-unlink-dropped-a-link](debezium-repeated-unlink-dropped-a-link.md) | An unlink that Debezium repeated dropped a new link |
 | [debezium-repeats-from-mongodb-counted-twice](debezium-repeats-from-mongodb-counted-twice.md) | Debezium's repeats from MongoDB counted twice |
 | [debezium-repeats-were-guessed](debezium-repeats-were-guessed.md) | The connector guessed which Debezium events were repeats |
+| [debezium-repeats-won-after-a-snapshot-or-beside-another-database](debezium-repeats-won-after-a-snapshot-or-beside-another-database.md) | Repeats won after a blocking snapshot, or beside another database |
 | [debezium-retried-snapshot-row-undid-a-flag](debezium-retried-snapshot-row-undid-a-flag.md) | A snapshot's row that was sent twice undid a flag |
 | [debezium-rows-had-no-identity](debezium-rows-had-no-identity.md) | Debezium's rows had no identity in the cluster |
 | [debezium-skips-a-truncation](debezium-skips-a-truncation.md) | A truncation that Debezium skips leaves every link |
@@ -199,6 +229,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [differing-digests-contradict-an-announcement](differing-digests-contradict-an-announcement.md) | After two digests differ, the cluster contradicts itself |
 | [digests-tell-a-sender-of-rings](digests-tell-a-sender-of-rings.md) | A sender learns rings from the digests |
 | [documented-alert-loop-stops-at-a-giant-ring](documented-alert-loop-stops-at-a-giant-ring.md) | The manual's loop for alerts stops at a giant ring |
+| [each-flagged-giant-cost-a-pass-over-its-shard](each-flagged-giant-cost-a-pass-over-its-shard.md) | Each flagged giant that lost an account cost a pass over its shard |
 | [each-leader-restarted-the-epoch-timer](each-leader-restarted-the-epoch-timer.md) | Each new leader started the epoch timer again |
 | [each-leader-waits-for-a-checkpoint-that-cannot-fit](each-leader-waits-for-a-checkpoint-that-cannot-fit.md) | Each leader in turn waits for a checkpoint that cannot fit |
 | [each-output-spends-all-of-keep-bytes](each-output-spends-all-of-keep-bytes.md) | Each output spends all of `keep_bytes` |
@@ -208,6 +239,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [empty-pinned-batches-starve-the-open-epoch](empty-pinned-batches-starve-the-open-epoch.md) | Empty batches that are pinned ahead starve the open epoch |
 | [epoch-never-ends-after-one-large-step](epoch-never-ends-after-one-large-step.md) | An epoch never ended after one large step |
 | [epoch-rows-did-nothing-under-the-default-timer](epoch-rows-did-nothing-under-the-default-timer.md) | `load --epoch-rows` did nothing under the default timer |
+| [epochs-waited-for-the-cold-file](epochs-waited-for-the-cold-file.md) | Epochs waited for reads of the cold file |
 | [every-node-was-charged-for-all-sightings](every-node-was-charged-for-all-sightings.md) | Every node was charged for the whole cluster's awaited sightings |
 | [every-pod-can-read-every-key](every-pod-can-read-every-key.md) | On Kubernetes, every pod could read every node's key |
 | [evidence-hides-an-unfinished-load](evidence-hides-an-unfinished-load.md) | Evidence hides an unfinished load |
@@ -253,6 +285,8 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [hung-saver-stops-input-each-time-it-is-taken-back](hung-saver-stops-input-each-time-it-is-taken-back.md) | A member whose saves hang stopped input each time that it was taken back |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
 | [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
+| [ignoring-a-busy-account-took-quadratic-time](ignoring-a-busy-account-took-quadratic-time.md) | Ignoring a busy account took quadratic time |
+| [ignoring-all-columns-dropped-op-and-until](ignoring-all-columns-dropped-op-and-until.md) | `--ignore '*'` turned keyed deletes into links |
 | [incremental-snapshot-doubled-rows](incremental-snapshot-doubled-rows.md) | An incremental snapshot doubled every row |
 | [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
 | [input-was-taken-for-a-layout-that-did-not-run-yet](input-was-taken-for-a-layout-that-did-not-run-yet.md) | After `set-replicas` or `add-node`, input was taken for a layout that did not run yet |
@@ -290,8 +324,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-malformed-records-hold-up-the-rest](kafka-malformed-records-hold-up-the-rest.md) | Malformed Kafka records held up the rest |
 | [kafka-merges-avro-numeric-ids](kafka-merges-avro-numeric-ids.md) | All values of an Avro `NUMERIC` column became one account |
 | [kafka-misread-deleted-rows-and-nulls](kafka-misread-deleted-rows-and-nulls.md) | The connector applied deleted rows, and joined strangers through nulls |
+| [kafka-missed-a-nested-mark-of-deletion](kafka-missed-a-nested-mark-of-deletion.md) | The connector linked rows whose mark of deletion was nested |
 | [kafka-misses-restore-from-copy](kafka-misses-restore-from-copy.md) | The Kafka connector carried on over a cluster that was restored from a copy |
 | [kafka-never-commits-a-large-epochs-alerts](kafka-never-commits-a-large-epochs-alerts.md) | The alerts of a large epoch were never committed |
+| [kafka-pair-changes-lost-their-order](kafka-pair-changes-lost-their-order.md) | A topic of `pair_changes` lost the order of its unlinks |
 | [kafka-passed-records-that-it-could-not-read](kafka-passed-records-that-it-could-not-read.md) | The connector passed records that it could not read |
 | [kafka-peers-stall-after-an-election](kafka-peers-stall-after-an-election.md) | The connectors of links and unlinks stalled for good after a broker's restart |
 | [kafka-progress-gets-too-few-replicas](kafka-progress-gets-too-few-replicas.md) | The Kafka connector's topics got too few replicas while a broker was down |
@@ -319,6 +355,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [kafka-takes-a-replaced-leader-for-lost-records](kafka-takes-a-replaced-leader-for-lost-records.md) | The Kafka connector took a replaced leader for a loss of records |
 | [kafka-takes-rounded-floats-for-ids](kafka-takes-rounded-floats-for-ids.md) | The Kafka connector took rounded floats for text ids |
 | [kafka-takes-transactions-for-compaction](kafka-takes-transactions-for-compaction.md) | After a restore, the Kafka connector took transactions for compaction |
+| [kafka-trusted-the-clocks-of-topics-of-one-partition](kafka-trusted-the-clocks-of-topics-of-one-partition.md) | `--also` trusted producers' clocks unasked |
 | [kafka-unlinks-passed-the-links-between-them](kafka-unlinks-passed-the-links-between-them.md) | Unlinks from Kafka passed the links between them |
 | [kafka-unlinks-wait-for-other-pairs](kafka-unlinks-wait-for-other-pairs.md) | Unlinks from Kafka waited for links that had no bearing on them |
 | [kafka-unreadable-unlink-cleared-later-links](kafka-unreadable-unlink-cleared-later-links.md) | An unlink that had stopped its connector cleared later links |
@@ -332,6 +369,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [keyed-loads-could-leave-or-remove-links](keyed-loads-could-leave-or-remove-links.md) | A keyed load could leave an old link, or remove a whole source |
 | [keyed-loads-that-began-together-chose-one-era](keyed-loads-that-began-together-chose-one-era.md) | Keyed loads that began together chose one era |
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
+| [labels-wrapped-on-a-crowded-shard](labels-wrapped-on-a-crowded-shard.md) | Labels wrapped on a crowded shard, and wrong rings were announced |
 | [lapse-of-one-hub-is-reserved-on-one-worker](lapse-of-one-hub-is-reserved-on-one-worker.md) | The lapse of one flagged device's sightings is mostly unreserved |
 | [lapsed-text-ids-filled-the-memory](lapsed-text-ids-filled-the-memory.md) | Lapsed text ids filled the memory, with no sighting in force |
 | [large-batches-kill-the-nodes-at-every-replay](large-batches-kill-the-nodes-at-every-replay.md) | Three large batches, sent at once, kill the nodes for memory at every replay |
@@ -352,10 +390,12 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [limit-on-unsaved-work-had-gaps](limit-on-unsaved-work-had-gaps.md) | The limit on unsaved work was lifted in four cases |
 | [links-between-old-rings-kill-the-node](links-between-old-rings-kill-the-node.md) | Links that join small, old rings kill the nodes at every replay |
 | [links-far-from-a-limit-kill-the-node](links-far-from-a-limit-kill-the-node.md) | Plain links that take devices across a limit from far away kill a node at every replay |
+| [links-passed-unlinks-of-their-millisecond](links-passed-unlinks-of-their-millisecond.md) | Links passed the unlinks of their millisecond |
 | [live-session-was-gone-for-its-second-input](live-session-was-gone-for-its-second-input.md) | A live session got `410` for its second input |
 | [load-adds-links-marked-with-a-minus](load-adds-links-marked-with-a-minus.md) | `load` added links that a column marked with `-` |
 | [load-advises-an-end-line-that-is-a-row](load-advises-an-end-line-that-is-a-row.md) | `load` advises a line `end` where that is a row |
 | [load-applies-a-cumulative-export-again](load-applies-a-cumulative-export-again.md) | `load` applied a cumulative export of repeated pairs again |
+| [load-applies-a-small-extract-again](load-applies-a-small-extract-again.md) | `load` applied a small extract of a loaded file again |
 | [load-applies-a-sorted-copy-again](load-applies-a-sorted-copy-again.md) | `load` applied a re-sorted, edited or respelled copy of a file again |
 | [load-applies-a-table-over-its-sample](load-applies-a-table-over-its-sample.md) | `load` applied a whole table on top of its trial sample |
 | [load-closes-another-producers-epoch](load-closes-another-producers-epoch.md) | `load` closed an epoch that a `replay` was still filling |
@@ -365,15 +405,21 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-flags-a-partition-of-innocents](load-flags-a-partition-of-innocents.md) | `load` flagged the accounts in a folder `is_fraud=0` |
 | [load-ignores-page-checksums](load-ignores-page-checksums.md) | `load` ignored Parquet's page checksums |
 | [load-keeps-a-cleared-flag](load-keeps-a-cleared-flag.md) | A history of flags kept cleared accounts flagged |
+| [load-lost-the-order-of-pair-changes](load-lost-the-order-of-pair-changes.md) | `load` kept the links that a log of `pair_changes` unlinked |
 | [load-misjudged-escaped-folders](load-misjudged-escaped-folders.md) | `load` misjudged escaped folders, and refused the first hour |
 | [load-misplaced-slices-after-a-salvage](load-misplaced-slices-after-a-salvage.md) | `load` misplaced its slices after a salvage |
 | [load-misses-other-producers](load-misses-other-producers.md) | `load` still closed another producer's epoch, in three ways |
 | [load-names-an-epoch-without-its-rows](load-names-an-epoch-without-its-rows.md) | A repeated `load` named an epoch that had none of its rows |
 | [load-never-closes-a-refused-epoch](load-never-closes-a-refused-epoch.md) | `load` waited for ever for a close that only it would make |
 | [load-on-many-machines-is-not-saved](load-on-many-machines-is-not-saved.md) | A load on many machines is too small to be saved |
+| [load-read-a-bucket-by-other-rules](load-read-a-bucket-by-other-rules.md) | `load` read a folder in S3 by other rules than on a disk |
+| [load-read-uncommitted-parts](load-read-uncommitted-parts.md) | `load` read the uncommitted parts of a Databricks folder |
 | [load-reads-a-lake-tables-retired-files](load-reads-a-lake-tables-retired-files.md) | `load` read a Delta table's retired files |
 | [load-reads-one-of-joined-tables](load-reads-one-of-joined-tables.md) | `load` read only the first of several joined Arrow or Parquet files |
+| [load-refused-a-folder-of-35000-files](load-refused-a-folder-of-35000-files.md) | `load` refused a folder of 35,000 files, and left their bookmarks |
 | [load-refuses-an-id-with-a-byte-order-mark](load-refuses-an-id-with-a-byte-order-mark.md) | `load` refused an id that begins with U+FEFF |
+| [load-skipped-a-second-unlink](load-skipped-a-second-unlink.md) | `load` skipped the second unlink of a pair, and called the epoch final |
+| [load-skipped-new-events-of-a-pair](load-skipped-new-events-of-a-pair.md) | `load` skipped new events that gave the same sightings as old ones |
 | [load-skips-a-later-partition](load-skips-a-later-partition.md) | `load` skipped a partition whose rows an earlier one had |
 | [load-skips-another-file-with-the-same-pairs](load-skips-another-file-with-the-same-pairs.md) | `load` skipped a file whose wanted columns equalled another's |
 | [load-skips-older-limits](load-skips-older-limits.md) | Loading older limits again did nothing, with exit 0 |
@@ -421,17 +467,22 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [node-of-old-cluster-makes-false-announcements](node-of-old-cluster-makes-false-announcements.md) | A surviving node of an old cluster made a new one announce the old one's epochs |
 | [node-without-workers-takes-a-row-unpriced](node-without-workers-takes-a-row-unpriced.md) | A spare or a restarted node takes a row that the others refuse |
 | [nodes-are-ready-during-a-plain-upgrades-trial](nodes-are-ready-during-a-plain-upgrades-trial.md) | After a plain upgrade, nodes were ready before they had replayed anything |
+| [null-words-hit-the-wrong-fields](null-words-hit-the-wrong-fields.md) | `--null` hit the wrong fields, and a database's null passed for a value |
 | [one-batch-after-a-load-leaves-it-unsaved](one-batch-after-a-load-leaves-it-unsaved.md) | One batch after a load leaves it unsaved |
+| [one-cell-hid-a-columns-marks](one-cell-hid-a-columns-marks.md) | One cell hid its column's marks of deletion |
 | [one-flag-was-refused-for-good](one-flag-was-refused-for-good.md) | One flag was refused for good at 28% of memory |
 | [one-hung-read-stalls-the-cluster](one-hung-read-stalls-the-cluster.md) | One hung read on one disk stopped all announcements |
+| [one-id-had-two-spellings](one-id-had-two-spellings.md) | One id had two spellings |
 | [one-large-journal-stops-checkpoints-and-expels-a-node](one-large-journal-stops-checkpoints-and-expels-a-node.md) | One large journal stopped checkpoints, and a sound node was expelled |
 | [one-late-mount-ended-the-archive](one-late-mount-ended-the-archive.md) | One node with a late mount ended the archive |
 | [one-look-up-of-a-hub-stalls-every-epoch](one-look-up-of-a-hub-stalls-every-epoch.md) | One look-up of an account's links stops every announcement, if the ids of its far ends were chosen |
 | [one-node-on-a-timer-closes-manual-epochs](one-node-on-a-timer-closes-manual-epochs.md) | One node on a timer closes a manual cluster's epochs |
+| [one-node-out-of-memory-halted-the-cluster](one-node-out-of-memory-halted-the-cluster.md) | One node with too little memory halted the whole cluster |
 | [one-node-without-the-store-failed-every-backup](one-node-without-the-store-failed-every-backup.md) | One node that could not reach the store failed every backup |
 | [one-node-without-the-store-stopped-backups](one-node-without-the-store-stopped-backups.md) | One node that could not use the store stopped backups |
 | [one-slow-clock-backdated-a-close](one-slow-clock-backdated-a-close.md) | One slow clock backdated a close after an election |
 | [one-small-mark-refuses-its-epoch](one-small-mark-refuses-its-epoch.md) | Ignoring one small account gets the rest of its epoch refused |
+| [only-the-first-json-line-named-columns](only-the-first-json-line-named-columns.md) | `load` judged only the fields of the first JSON line |
 | [only-the-keeper-read-the-archive-back](only-the-keeper-read-the-archive-back.md) | A lost file went unnoticed while the keeper could not use the store |
 | [padding-hides-a-right-from-the-audit-log](padding-hides-a-right-from-the-audit-log.md) | Padding hides a right from the audit log |
 | [paging-without-an-epoch-gives-a-partial-ring](paging-without-an-epoch-gives-a-partial-ring.md) | Paging without an epoch gives part of a ring as the whole |
@@ -444,10 +495,12 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [posted-alerts-were-missed-in-silence](posted-alerts-were-missed-in-silence.md) | `alerts --post` could stop, or go on wrongly, in silence |
 | [power-cut-undoes-a-folder-that-was-just-copied](power-cut-undoes-a-folder-that-was-just-copied.md) | A power cut undid a folder that had just been copied |
 | [probe-under-a-removed-id-stops-elections](probe-under-a-removed-id-stops-elections.md) | A probe from another cluster, under a removed id, could stop elections |
+| [progress-bar-hides-a-used-iterator](progress-bar-hides-a-used-iterator.md) | Python resent a wrapped iterator without its rows |
 | [python-cannot-list-a-large-ring](python-cannot-list-a-large-ring.md) | Python's `members()` could not list a ring of two million before its epoch was gone |
 | [python-cannot-read-a-long-field](python-cannot-read-a-long-field.md) | Python's `changes()` could not read a feed with a long field |
 | [python-cannot-resend-after-salvage](python-cannot-resend-after-salvage.md) | Python's default `send` showed no id, so its batches could not be sent again after a salvage |
 | [python-client-is-shared-by-forked-processes](python-client-is-shared-by-forked-processes.md) | After `fork`, the Python client loses batches and gives other accounts' rings |
+| [python-did-not-know-pair-changes](python-did-not-know-pair-changes.md) | Python did not know the input `pair_changes` |
 | [python-doubles-batch-after-410](python-doubles-batch-after-410.md) | Python sent a batch again under a new id after a `410`, and doubled it |
 | [python-errors-hang-a-pool-of-processes](python-errors-hang-a-pool-of-processes.md) | An `Unknown` or a `Rejected` hung a Python pool of processes |
 | [python-fails-on-a-large-page](python-fails-on-a-large-page.md) | Python failed on a page of more than a megabyte |
@@ -460,6 +513,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [python-resends-a-used-iterator-as-empty](python-resends-a-used-iterator-as-empty.md) | Python resends a used iterator as an empty batch |
 | [python-send-hangs-on-dead-connection](python-send-hangs-on-dead-connection.md) | `send` waited for hours on a dead connection, while its node was busy for others |
 | [python-sends-the-account-nan](python-sends-the-account-nan.md) | Python sends a missing id as the account `nan` |
+| [python-sent-an-ignored-column](python-sent-an-ignored-column.md) | Python sent an ignored column that a condition happened to spell |
 | [python-swallows-a-handlers-timeout](python-swallows-a-handlers-timeout.md) | Python swallows a signal handler's `TimeoutError` |
 | [python-takes-a-longer-table-under-a-used-id](python-takes-a-longer-table-under-a-used-id.md) | Python took a shorter or longer table under a used id |
 | [python-takes-forgotten-pieces-for-its-own](python-takes-forgotten-pieces-for-its-own.md) | Python takes another table's forgotten pieces for its own |
@@ -496,6 +550,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [repair-never-ends-under-load](repair-never-ends-under-load.md) | A node's repair never ended under load |
 | [repeated-hub-limits-passed-the-budget](repeated-hub-limits-passed-the-budget.md) | One batch of repeated hub limits took a node past its budget |
 | [repeated-salvage-deleted-a-used-folder](repeated-salvage-deleted-a-used-folder.md) | A repeated salvage could delete a folder that had been used |
+| [repeated-text-in-parquet-took-gigabytes](repeated-text-in-parquet-took-gigabytes.md) | A long text that repeated in Parquet took `load` gigabytes |
 | [replay-after-a-job-change-stalls](replay-after-a-job-change-stalls.md) | A long replay after a job change stalls |
 | [replay-cannot-resend-a-batch-that-a-salvage-lost](replay-cannot-resend-a-batch-that-a-salvage-lost.md) | `replay` could not send again a batch that a salvage had lost |
 | [replay-cannot-restart-after-300-epochs](replay-cannot-restart-after-300-epochs.md) | A `replay --part` producer could not be restarted after epoch 300 |
@@ -569,6 +624,8 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [second-local-client-stops-the-firsts-cluster](second-local-client-stops-the-firsts-cluster.md) | A folder's second local client stops the cluster of its first |
 | [secret-follows-from-cluster-id](secret-follows-from-cluster-id.md) | The job's secret and the cluster's public id came from one seed |
 | [segment-that-cannot-be-opened-fails-every-start](segment-that-cannot-be-opened-fails-every-start.md) | A segment that could not be opened failed every start |
+| [send-after-a-dry-run-sent-nothing](send-after-a-dry-run-sent-nothing.md) | `send` after `count_events` returned with no rows |
+| [send-keyed-took-rows-in-doubt](send-keyed-took-rows-in-doubt.md) | `send_keyed` took rows in doubt, and a refused call barred versions |
 | [sender-uses-up-another-tokens-batch-ids](sender-uses-up-another-tokens-batch-ids.md) | A sender used up the batch ids of another token's producer |
 | [shared-load-causes-an-election-or-a-generation](shared-load-causes-an-election-or-a-generation.md) | Shared load causes an election, or a new generation |
 | [short-path-is-too-far](short-path-is-too-far.md) | A path of four links is too far |
@@ -588,15 +645,17 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [small-batches-fill-the-disks-with-the-log](small-batches-fill-the-disks-with-the-log.md) | Many small batches fill the disks with the log, for good |
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |
 | [snapshot-defences-were-off](snapshot-defences-were-off.md) | Two defences against a resumed machine were off |
+| [soft-deletes-dropped-rows-that-are-valid-to-9999](soft-deletes-dropped-rows-that-are-valid-to-9999.md) | `--soft-deletes` dropped every row that is valid to 9999 |
 | [some-harnesses-let-a-panic-pass](some-harnesses-let-a-panic-pass.md) | Some harnesses let a panic pass |
 | [spare-takes-a-link-that-members-refuse](spare-takes-a-link-that-members-refuse.md) | A spare, or a node that is recovering, takes a link that the members refuse |
 | [split-votes-make-a-sound-node-unready](split-votes-make-a-sound-node-unready.md) | Split votes made a sound node unready |
+| [start-at-took-a-local-time-for-utc](start-at-took-a-local-time-for-utc.md) | `--start-at` took a local time for UTC |
+| [start-at-was-dropped-for-a-topic-of-also](start-at-was-dropped-for-a-topic-of-also.md) | `--start-at` was dropped for a topic of `--also` |
 | [state-outgrows-the-disks-unannounced](state-outgrows-the-disks-unannounced.md) | A state that grows faster than its input outgrows the disks, with no warning |
 | [status-is-refused-while-proposals-pile-up](status-is-refused-while-proposals-pile-up.md) | `status` gets `503` while 4,096 requests wait for the log |
 | [status-is-silent-about-a-full-disk](status-is-silent-about-a-full-disk.md) | `status` is silent about a node with a full disk |
 | [status-named-epochs-that-could-not-be-restored](status-named-epochs-that-could-not-be-restored.md) | `status` named epochs that could not be restored |
 | [status-returned-before-the-nodes-were-ready](status-returned-before-the-nodes-were-ready.md) | `status` returned before a new cluster was ready |
-| [status-said-that-a-finished-upgrade-was-undone](status-said-that-a-finished-upgrade-was-undone.md) | `status` said that a finished upgrade was undone |
 | [status-was-silent-about-a-killed-load](status-was-silent-about-a-killed-load.md) | `status` was silent about a killed load |
 | [steps-of-the-clocks-that-were-misjudged](steps-of-the-clocks-that-were-misjudged.md) | Four steps of the clocks were misjudged |
 | [stranger-hides-a-resumed-node](stranger-hides-a-resumed-node.md) | A node that is no member could hide that another was resumed |
@@ -613,6 +672,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [test-reads-a-file-as-the-node-renames-it](test-reads-a-file-as-the-node-renames-it.md) | A test of tokens read a file as its node renamed it |
 | [tests-of-the-disk-find-their-folder-in-use](tests-of-the-disk-find-their-folder-in-use.md) | The disk's tests now and then found their own folder in use |
 | [tests-of-the-server-draw-the-same-port](tests-of-the-server-draw-the-same-port.md) | Two of the server's tests now and then drew the same port |
+| [text-escaped-from-advice](text-escaped-from-advice.md) | An event's text escaped from the advice that `load` printed |
 | [text-ids-are-never-freed](text-ids-are-never-freed.md) | Text ids are never freed |
 | [the-busiest-workers-shared-a-machine](the-busiest-workers-shared-a-machine.md) | A new cluster put the top and all the middles on one machine |
 | [the-console-hid-alerts](the-console-hid-alerts.md) | The console hid alerts, and opened the wrong one |

@@ -13,7 +13,7 @@ use tidewater::rows::{Input, Malformed, Value, Vouched};
 use tidewater_client::Batch;
 
 use crate::faults::LeftOut;
-use crate::formats::{Dialect, JUDGING_FORMAT, ZONE_FORMAT};
+use crate::formats::{Dialect, JUDGING_FORMAT, ZONE_FORMAT, edition};
 use crate::keys::KeyColumn;
 use crate::pairs::{self, Pair, PairRow};
 
@@ -53,7 +53,7 @@ impl<'a> Rows<'a> {
             pairs: None,
             cleared: Vec::new(),
             format,
-            vouched: hints.vouched(),
+            vouched: hints.vouched(edition(format)),
         }
     }
 
@@ -100,7 +100,7 @@ impl<'a> Rows<'a> {
             let zone = field.trim().rsplit(['+', '-', '−']).next().unwrap_or_default();
             let lacks_colon = zone.len() == 4 && self.format < ZONE_FORMAT;
             (lacks_colon || !field.contains(|it: char| it.is_ascii_digit()))
-                && takes(Value::Time(Timestamp::LAST_WRITABLE))
+                && takes(Value::Time(Timestamp::LAST_WRITABLE.into()))
                 && !takes(Value::Text(b"no time"))
         })
     }
@@ -135,13 +135,14 @@ impl<'a> Rows<'a> {
         self.key = self.key_column.map(|it| it.key(fields));
         if self.pairs.is_some() || !self.cleared.is_empty() {
             let mut with_number = values.clone();
-            with_number[0] = Value::Integer(1);
-            let pair = Pair::of(fields, self.input.check(&with_number).is_ok());
+            let from = usize::from(columns[0] == "op");
+            with_number[from] = Value::Integer(1);
+            let pair = Pair::of(&fields[from..], self.input.check(&with_number).is_ok());
             ensure!(!self.cleared.contains(&pair), LeftOut::Overtaken);
             if let Some(pairs) = &mut self.pairs {
                 let (cells, mut line) = (pairs::as_pair_change(columns, fields), Vec::new());
                 write_row(&mut line, &cells);
-                pairs.push(PairRow { pair, is_unlink: columns.len() == 2, line });
+                pairs.push(PairRow { pair, is_unlink: cells[0] == "unlink", line });
                 return Ok(());
             }
         }

@@ -2,7 +2,7 @@
 
 use anyhow::{Result, bail, ensure};
 use tidewater::Tally;
-use tidewater::rows::{JsonRow, Mapper, Mapping, Value, Vouched};
+use tidewater::rows::{Edition, JsonRow, Mapper, Mapping, Value, Vouched};
 
 use super::connect::Types;
 use super::row::refuse_default;
@@ -10,19 +10,20 @@ use crate::faults::{LeftOut, Unreadable};
 use crate::input::{Fields, Rows};
 use crate::mapping::Hints;
 
+const DEFAULT: &str = "is its column's default, which Connect also writes for a null (have the converter keep nulls, and \
+                       give --nulls-kept)";
+
 pub struct Sightings<'a> {
     names: &'a [String],
     vouched: &'a Vouched,
     mapper: Mapper<'a>,
     event: JsonRow,
-    has_field: Vec<bool>,
 }
 
 impl<'a> Sightings<'a> {
     pub fn new(mapping: &'a Mapping, vouched: &'a Vouched) -> Self {
-        let (names, mapper) = (mapping.fields(), mapping.mapper(vouched));
-        let has_field = vec![false; names.len()];
-        Self { names, vouched, mapper, event: JsonRow::new(names), has_field }
+        let (names, mapper) = (mapping.fields(), Mapper::new(mapping, vouched).in_feed());
+        Self { names, vouched, mapper, event: JsonRow::new(names, vouched.edition) }
     }
 
     /// The fields that are read.
@@ -36,27 +37,28 @@ impl<'a> Sightings<'a> {
         Ok((0..self.names.len()).any(|it| self.event.has(it)))
     }
 
-    /// Adds the sightings of the object that was read. If any is not valid, it adds none.
+    /// Adds the sightings of the object that was read. If it fails, it adds none.
     pub fn push(&mut self, types: &Types, hints: &Hints, rows: &mut Rows) -> Result<()> {
-        let Self { names, vouched, mapper, event, has_field } = self;
-        has_field.iter_mut().enumerate().for_each(|(field, it)| *it |= event.has(field));
+        let Self { names, vouched, mapper, event } = self;
         let mut times = Vec::new();
         for (field, name) in names.iter().enumerate().filter(|_| types.is_known) {
             let (name, value) = (name.rsplit('.').next().unwrap_or(name), event.value(field));
             ensure!(!types.is_binary(name), Unreadable("an event with bytes for a field"));
             let text = if let Value::Text(text) = value { str::from_utf8(text)? } else { "" };
-            if !text.is_empty() {
-                refuse_default(types, hints, name, text)?;
-            }
+            let verdict =
+                if text.is_empty() { Ok(()) } else { refuse_default(types, hints, name, text) };
             times.push(types.time(field, text));
+            match vouched.edition {
+                Edition::First => verdict?,
+                // A payer may send that id too.
+                Edition::Current if verdict.is_err() => event.spoil(field, DEFAULT),
+                Edition::Current => {}
+            }
         }
-        let value = |field: usize| match times.get(field) {
-            Some(Some(time)) => Value::Text(time.as_bytes()),
-            _ => event.value(field),
-        };
+        let time = |field: usize| Some(Value::Text(times.get(field)?.as_ref()?.as_bytes()));
         let mut sightings = Vec::new();
         let judge = || event.judge(vouched);
-        mapper.map(value, judge, |sighting| {
+        mapper.map_json(event, time, judge, |sighting| {
             rows.check(sighting)?;
             sightings.push(Fields::from_iter(sighting.iter().map(|it| match it {
                 Value::Text(text) => String::from_utf8_lossy(text).into_owned().into(),
@@ -76,6 +78,6 @@ impl<'a> Sightings<'a> {
     }
 
     pub fn tally(self) -> Tally {
-        Tally { counts: self.mapper.counts(), has_field: self.has_field, latest: None }
+        Tally::of(self.mapper)
     }
 }

@@ -4,11 +4,12 @@
 //! values. A cell is read as what it is compared with, so CSV, which has no types, answers as Parquet does.
 
 mod evaluate;
+mod first;
 mod parse;
 #[cfg(test)]
 mod tests;
 mod tree;
 
-pub use self::evaluate::Mismatch;
+pub use self::evaluate::{Cells, Mismatch};
 pub use self::parse::parse;
 pub use self::tree::Condition;

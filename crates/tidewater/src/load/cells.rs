@@ -2,14 +2,15 @@
 
 use anyhow::Result;
 use arrow_array::cast::AsArray;
-use arrow_array::{ArrayRef, BinaryArray, BinaryViewArray, Float64Array, Int64Array, UInt64Array};
+use arrow_array::{
+    ArrayRef, BinaryArray, BinaryViewArray, Float32Array, Float64Array, Int64Array, UInt64Array,
+};
 use arrow_buffer::NullBuffer;
 use arrow_cast::cast;
-use arrow_schema::{DataType, TimeUnit};
+use arrow_schema::DataType;
 
-use super::columnar::plain;
-use crate::Timestamp;
-use crate::rows::Value;
+use super::columnar::{nanoseconds_in, plain, to_judge};
+use crate::rows::{Moment, Value};
 
 pub struct Cells {
     nulls: Option<NullBuffer>,
@@ -19,6 +20,7 @@ pub struct Cells {
 enum Values {
     Signed(Int64Array),
     Unsigned(UInt64Array),
+    Single(Float32Array),
     Float(Float64Array),
     /// With the nanoseconds in each unit.
     Time(Int64Array, i128),
@@ -32,25 +34,24 @@ impl Cells {
             DataType::Int64 => Values::Signed(column.as_primitive().clone()),
             DataType::UInt64 => Values::Unsigned(column.as_primitive().clone()),
             DataType::Float64 => Values::Float(column.as_primitive().clone()),
-            // Widened as a number, the float 0.1 would no longer equal 0.1.
-            DataType::Float32 => {
-                return Self::of(&cast(&cast(column, &DataType::Utf8)?, &DataType::Float64)?);
-            }
+            DataType::Float32 => Values::Single(column.as_primitive().clone()),
             DataType::Binary => Values::Text(column.as_binary().clone()),
             DataType::Utf8 => Values::Text(column.as_string::<i32>().clone().into()),
+            DataType::BinaryView => Values::Views(column.as_binary_view().clone()),
             DataType::Utf8View => Values::Views(column.as_string_view().clone().to_binary_view()),
-            DataType::Timestamp(unit, _) => {
-                let nanoseconds = match unit {
-                    TimeUnit::Second => 1_000_000_000,
-                    TimeUnit::Millisecond => 1_000_000,
-                    TimeUnit::Microsecond => 1000,
-                    TimeUnit::Nanosecond => 1,
-                };
-                Values::Time(cast(column, &DataType::Int64)?.as_primitive().clone(), nanoseconds)
-            }
+            DataType::Timestamp(unit, _) => Values::Time(
+                cast(column, &DataType::Int64)?.as_primitive().clone(),
+                nanoseconds_in(*unit),
+            ),
+            DataType::Dictionary(_, values) => return Self::of(&cast(column, values)?),
             _ => return Self::of(&plain(column)?),
         };
         Ok(Self { nulls: column.logical_nulls(), values })
+    }
+
+    /// For a column that is only judged, and so may have any type.
+    pub fn to_judge(column: &ArrayRef) -> Result<Self> {
+        Self::of(column).or_else(|_| Self::of(&to_judge(column)?))
     }
 
     #[inline]
@@ -61,10 +62,9 @@ impl Cells {
         match &self.values {
             Values::Signed(it) => Value::Integer(it.value(row).into()),
             Values::Unsigned(it) => Value::Integer(it.value(row).into()),
+            Values::Single(it) => Value::of_single(it.value(row)),
             Values::Float(it) => Value::Float(it.value(row)),
-            Values::Time(it, unit) => {
-                Value::Time(Timestamp::rounded_up(i128::from(it.value(row)) * unit))
-            }
+            Values::Time(it, unit) => Value::Time(Moment(i128::from(it.value(row)) * unit)),
             Values::Text(it) => Value::Text(it.value(row)),
             Values::Views(it) => Value::Text(it.value(row)),
         }

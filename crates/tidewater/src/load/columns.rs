@@ -5,12 +5,23 @@ use anyhow::{Context, Result, bail, ensure};
 use super::defaults::{DELTA, SUM, has_default};
 use super::keyed::{KEYED_LINKS, Keying, READ_AS_THEY_ARE};
 use crate::Job;
-use crate::rows::{Ids, Input, Mapping, Vouched, Wanted, WantedColumn};
+use crate::rows::{Edition, Ids, Input, Mapping, Vouched, Wanted, WantedColumn};
 
 /// The input that is loaded if none is named, in a job that has several.
 const USUAL_INPUT: &str = "links";
 /// The one that events are loaded into.
 const INPUT_OF_EVENTS: &str = "sightings";
+
+/// The inputs whose rows change pairs, each with its columns.
+const OF_PAIRS: [(&str, &[&str]); 4] = [
+    ("links", &["from", "to", "delta"]),
+    ("sightings", &["from", "to", "until"]),
+    (UNLINKS, &["from", "to"]),
+    (LOG, &["op", "from", "to", "until"]),
+];
+pub(super) const UNLINKS: &str = "unlinks";
+/// The one that mixes them.
+pub(super) const LOG: &str = "pair_changes";
 
 /// An input, and the names that its columns have in the files.
 pub struct Columns {
@@ -24,6 +35,9 @@ pub struct Columns {
     pub keying: Option<Keying>,
     /// For each of the input's columns, the `KIND:` that goes before its ids, if any.
     pub(super) prefixes: Vec<Option<String>>,
+    /// Those kinds, and the cluster's.
+    pub(super) kinds: Vec<String>,
+    pub(super) has_numeric_ids: bool,
     /// The user's word that even a very large sum counts changes.
     pub allows_large_sums: bool,
 }
@@ -91,6 +105,8 @@ impl Columns {
         Ok(Self {
             input_name: input_name.into(),
             prefixes: vec![None; input.columns().len()],
+            kinds: Vec::new(),
+            has_numeric_ids: false,
             input,
             wanted: wanted.allowing(&vouched),
             vouched,
@@ -109,12 +125,28 @@ impl Columns {
     ) -> Result<Self> {
         let columns = Self::new(job, chosen.or(Some(INPUT_OF_EVENTS)), &[], Vouched::default())?;
         columns.input.check_mapping(&mapping)?;
-        Ok(Self { mapping: Some(mapping), vouched, ..columns })
+        Ok(Self {
+            mapping: Some(mapping),
+            vouched: vouched.with_free_text(Edition::Current),
+            ..columns
+        })
     }
 
     /// Whether a row that is applied twice does no more than once, so that files may overlap.
     pub fn are_repeats_harmless(&self) -> bool {
         self.mapping.is_some() || self.input.is_setting() || self.input_name == KEYED_LINKS
+    }
+
+    /// Whether it is one of the rings job's inputs of pairs.
+    pub fn changes_pairs(&self) -> bool {
+        OF_PAIRS.contains(&(&*self.input_name, self.input.columns()))
+    }
+
+    /// Whether a row that is applied twice in a row counts twice, as a delta does.
+    pub fn do_repeats_count(&self) -> bool {
+        let is_idempotent =
+            self.changes_pairs() && [INPUT_OF_EVENTS, UNLINKS].contains(&&*self.input_name);
+        !self.are_repeats_harmless() && !is_idempotent
     }
 
     /// Looks for a link and a `key` in the files, in place of the input's columns. Returns the key's places.
@@ -126,13 +158,17 @@ impl Columns {
             let mut column = all.remove(place).1;
             if ["op", "until"].contains(&name) && column.names == [name] {
                 column.is_optional = true;
-                column.names.retain(|it| !self.vouched.has_column(it));
+                // `*` stands only for columns that are not read.
+                column.names.retain(|_| {
+                    !self.vouched.columns.iter().any(|it| it.trim().eq_ignore_ascii_case(name))
+                });
             }
             self.wanted.columns.push(column);
         }
         if let Some((name, _)) = all.iter().find(|(name, column)| column.names != [**name]) {
             bail!("with `--key`, give `--{name}` in place of `--columns {name}=…`");
         }
+        self.refuse(SUM, "a row would be linked even if that is not above zero; leave out that column and those rows");
         Ok(key.iter().map(|it| self.want(it)).collect())
     }
 
@@ -161,6 +197,9 @@ impl Columns {
             "`--kinds` needs a cluster with `--ids text`, since a number has no kind"
         );
         let kinds = by_column(&self.input_name, &self.input, "--kinds", "KIND", kinds)?;
+        self.kinds =
+            kinds.iter().flatten().map(|&it| it.into()).chain(ids.kinds().to_vec()).collect();
+        self.has_numeric_ids = ids.are_numbers();
         self.prefixes = kinds.into_iter().map(|kind| kind.map(|it| format!("{it}:"))).collect();
         Ok(())
     }

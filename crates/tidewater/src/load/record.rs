@@ -6,6 +6,7 @@ use anyhow::{Context, Result, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use super::bookmarks::{overwrite, replace};
 use super::checked::CheckedFile;
 use super::events::Events;
 use super::folders::whole_path;
@@ -18,6 +19,7 @@ const MARK: &str = "loading-";
 const RECORD: &str = "load-";
 const SKETCH: &str = "load-rows-";
 const EVENTS: &str = "load-each-";
+const FORGOTTEN: &str = "load-forgotten";
 const WITHDRAWN: &str = "nothing was sent, because another run of this load gave way to one that may have the same rows; run it again";
 /// How much of a path's end a mark keeps.
 const PATH_BYTES: usize = 200;
@@ -59,6 +61,9 @@ pub struct Record {
     /// then stays until the file is whole, so that every attempt knows this.
     #[serde(skip)]
     pub is_ordered: bool,
+    /// Whether this cluster was restored or salvaged from the one that took the file.
+    #[serde(skip)]
+    pub is_of_ancestor: bool,
 }
 
 /// What the cluster keeps of the files whose loads into one input have begun, by their keys.
@@ -69,6 +74,8 @@ pub struct Earlier {
     pub sketches: BTreeMap<String, Sketch>,
     /// Those of the files that have [events](CheckedFile::events).
     pub events: BTreeMap<String, Events>,
+    /// Whether any has been forgotten, to make room.
+    pub has_forgotten: bool,
     /// How many bookmarks those of all inputs take.
     pub bookmarks: usize,
 }
@@ -109,13 +116,14 @@ impl Record {
         let record = client.bookmark(&format!("{RECORD}{}", file.key)).await?.json::<Self>()?;
         let (opening, cluster) =
             (file.opening.clone(), client.cluster().unwrap_or_default().to_owned());
-        if let Some((key, batches)) = file.with_overruled.as_ref().filter(|_| record.is_none())
+        if let Some((key, batches)) = file.former.as_ref().filter(|_| record.is_none())
             && let Some(whole) = client.bookmark(&format!("{RECORD}{key}")).await?.json::<Self>()?
             && whole.batches == *batches
             && (whole.cluster == cluster || whole.is_inherited(client).await?)
         {
             return Ok(Self {
                 opening,
+                is_of_ancestor: whole.cluster != cluster,
                 cluster,
                 rows: file.rows,
                 batches: file.batches(),
@@ -125,7 +133,7 @@ impl Record {
         let (mut old_epoch, mut is_ordered) = (None, false);
         if let Some(record) = record {
             if record.cluster == cluster || record.is_inherited(client).await? {
-                return Ok(Self { cluster, ..record });
+                return Ok(Self { is_of_ancestor: record.cluster != cluster, cluster, ..record });
             }
             let name = format!("{}{}-ordered", tidewater_server::ANCESTOR_BOOKMARK, record.cluster);
             old_epoch = Some(record.epoch);
@@ -143,6 +151,7 @@ impl Record {
             is_tentative: false,
             old_epoch,
             is_ordered,
+            is_of_ancestor: false,
         })
     }
 
@@ -190,7 +199,9 @@ impl Earlier {
         let bookmarks = client.bookmarks(RECORD).await?;
         let mut earlier = Self { bookmarks: bookmarks.len(), ..Self::default() };
         for bookmark in bookmarks.iter().filter(|it| is_of_input(&it.name, input)) {
-            if let Some(key) = bookmark.name.strip_prefix(SKETCH) {
+            if bookmark.name.starts_with(FORGOTTEN) {
+                earlier.has_forgotten = true;
+            } else if let Some(key) = bookmark.name.strip_prefix(SKETCH) {
                 earlier.sketches.extend(Sketch::parse(&bookmark.value).map(|it| (key.into(), it)));
             } else if let Some(key) = bookmark.name.strip_prefix(EVENTS) {
                 earlier.events.extend(Events::parse(&bookmark.value).map(|it| (key.into(), it)));
@@ -224,7 +235,17 @@ impl Earlier {
         }
     }
 
-    /// The file's rows still cannot be applied twice, but those of an edited copy now can.
+    /// Says that the file of this `key` has been forgotten, so that any later one of its input may be an edited copy.
+    pub async fn note_forgetting(client: &Client, key: &str) -> Result<()> {
+        let input = key.find('@').map_or("", |at| &key[at..]);
+        let found = client.bookmark(&format!("{FORGOTTEN}{input}")).await?;
+        if found.value.is_empty() {
+            replace(client, found, "some".into()).await?;
+        }
+        Ok(())
+    }
+
+    /// The file's rows still cannot be applied twice.
     pub async fn forget(client: &Client, key: &str) -> Result<()> {
         let events = format!("{EVENTS}{key}");
         if !client.bookmark(&events).await?.value.is_empty() {
@@ -238,18 +259,4 @@ impl Earlier {
 /// A name's end decides which tokens may set it, so a load heeds none of another input.
 fn is_of_input(name: &str, input: &str) -> bool {
     name.rsplit_once('@').is_none_or(|it| it.1 == input)
-}
-
-/// Returns false if the bookmark is no longer as it was `found`.
-async fn replace(client: &Client, found: Bookmark, value: String) -> Result<bool> {
-    match client.set_bookmark(&found.next(value)).await {
-        Err(error) if error.code() == Some("conflict") => Ok(false),
-        outcome => outcome.map(|()| true).context("cannot record the load's progress"),
-    }
-}
-
-/// Another run of the same load may write too, and what either writes is true.
-pub(super) async fn overwrite(client: &Client, name: &str, value: &str) -> Result<()> {
-    while !replace(client, client.bookmark(name).await?, value.into()).await? {}
-    Ok(())
 }
