@@ -3,8 +3,8 @@
 //! A client that is refused sleeps for a second, and an epoch cannot close without its batch. A cluster that is behind
 //! would close one epoch in each such sleep, which is just the rate at which they fall due, and never catch up.
 //!
-//! A held batch has given up its turn, and counts as a slow upload, so it keeps no other out. It is admitted afresh
-//! afterwards, so to hold it gives out no room.
+//! A held batch has given up its turn, counts as a slow upload, and takes little of the free memory, so it keeps no
+//! other out. It is admitted afresh afterwards, so to hold it gives out no room.
 
 use tidewater_cluster::{Backpressure, Failure, ledger};
 use tidewater_progress::Epoch;
@@ -17,8 +17,11 @@ use crate::gateway::{MAX_BODY_BYTES, View};
 use crate::metrics::Until;
 use crate::timings::QUEUE_TIMEOUT;
 
-/// Batches that are over one epoch from their turn may take half of the least room for uploads.
-const MOST_FAR_AHEAD_BYTES: usize = MAX_BODY_BYTES;
+/// The forecast counts held batches about twice over, as it does all that the process takes. So they may have this
+/// part of what it leaves free, which leaves the open epoch half.
+const FREE_MEMORY_ONE_IN: u64 = 4;
+/// Or else this part of the budget, since a forecast is briefly at its limit while a backlog is being computed.
+const BUDGET_ONE_IN: u64 = 128;
 
 /// How often a batch is admitted afresh after others have taken the room that it was given. Each time it is stored
 /// again, so many senders that keep taking each other's turns must be refused in the end.
@@ -98,7 +101,7 @@ impl Awaited {
             Awaited::Opening(epoch) => (Until::Close, epoch > seen.open.next()),
             Awaited::Announcement(_) | Awaited::Nothing => (Until::Job, false),
         };
-        if is_far && api.metrics.holds.bytes() + bytes > MOST_FAR_AHEAD_BYTES {
+        if !self.has_come(seen) && !may_hold(api, bytes, is_far).await {
             return None;
         }
         let event = async {
@@ -118,6 +121,18 @@ impl Awaited {
         let (came, room) = as_slow_upload(api, connection, (until, bytes), event).await?;
         came.map(|()| room)
     }
+}
+
+/// Whether there is memory to hold so many more `bytes`. A batch that `is_far` from its turn leaves half of that to
+/// the next epoch's, and half of the least room for uploads.
+async fn may_hold(api: &Api, bytes: usize, is_far: bool) -> bool {
+    let Some(memory) = api.gateway.events.read(|node| node.status().memory).await else {
+        return false;
+    };
+    let free = memory.limit().saturating_sub(memory.needed.max(memory.used));
+    let most = (free / FREE_MEMORY_ONE_IN).max(memory.budget / BUDGET_ONE_IN);
+    let most = if is_far { (most / 2).min(MAX_BODY_BYTES as u64) } else { most };
+    (api.metrics.holds.bytes() + bytes) as u64 <= most
 }
 
 /// Waits for an `event` with a batch of so many `bytes` in hand. Gives up if uploads need the room.
