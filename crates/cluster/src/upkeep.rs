@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use crate::announce::Announcer;
-use crate::checkpoint::UnsavedWork;
 use crate::context::Context;
 use crate::protocol::{Backpressure, HeartbeatReply};
 use crate::timing::{COPIES_AWAIT_CHUNK, COPIES_AWAIT_NEWS, REPAIR_CYCLE};
 
 pub(crate) struct Upkeep {
-    /// When this node last had no backlog of announcements, and no input that waited for a save.
+    /// When this node last had no backlog of announcements.
     kept_up_at: Duration,
     /// When a resize last had no copies to make.
     no_copies_at: Duration,
@@ -25,23 +24,17 @@ impl Upkeep {
     pub fn tick(
         &mut self,
         cx: &mut Context,
-        (announcer, unsaved): (&Announcer, &UnsavedWork),
+        announcer: &Announcer,
         news: &HeartbeatReply,
         free_disk: Option<u64>,
     ) {
-        self.put_catching_up_first(cx, announcer, unsaved);
+        self.put_catching_up_first(cx, announcer);
         set_room(cx, news, free_disk);
         self.put_checkpoints_first(cx, news);
     }
 
-    fn put_catching_up_first(
-        &mut self,
-        cx: &mut Context,
-        announcer: &Announcer,
-        unsaved: &UnsavedWork,
-    ) {
-        let is_behind = announcer.backlog_from(cx).next().next() < cx.state().open_epoch()
-            || cx.state().pending_checkpoint().is_some() && unsaved.holds_input(cx);
+    fn put_catching_up_first(&mut self, cx: &mut Context, announcer: &Announcer) {
+        let is_behind = announcer.backlog_from(cx).next().next() < cx.state().open_epoch();
         self.kept_up_at = if is_behind { self.kept_up_at } else { cx.now };
         let cycles = (cx.now - self.kept_up_at).div_duration_f64(REPAIR_CYCLE);
         cx.ledger.give_way(is_behind && cycles.fract() < 0.8);

@@ -9,9 +9,6 @@ use super::driver::RaftDriver;
 use crate::node_set::NodeSet;
 use crate::{Membership, NodeId};
 
-/// The clock alone makes so many in 16 s. They may stand for any amount of data that was stored without the node.
-const MANY_ENTRIES: u64 = 32;
-
 /// Each with what had committed when it returned. That is all that it must have, so that a node which is always
 /// a little behind is not kept out for ever.
 #[derive(Default)]
@@ -20,9 +17,7 @@ pub(super) struct Returners(BTreeMap<NodeId, u64>);
 impl Returners {
     /// Takes the first answer of a follower that counted as gone. Returns whether it is far behind.
     pub fn welcome(&mut self, follower: NodeId, driver: &RaftDriver) -> bool {
-        let matched = driver.matched(follower);
-        let is_behind =
-            driver.lacks_much(matched) || matched + MANY_ENTRIES < driver.commit().index;
+        let is_behind = driver.lacks_much(driver.matched(follower));
         if is_behind {
             self.0.insert(follower, driver.commit().index);
         }
