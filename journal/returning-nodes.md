@@ -49,7 +49,15 @@ A batch that finds the node's queue full still waits only 1 s. That refusal is h
 
 ## What it costs
 
-Nothing changes in an epoch with no fault, unless one entry has over 48 KiB.
+An epoch with no fault sends the same messages as before, unless one entry has over 48 KiB. The latency guard's bounds
+hold. We did not time the scorecard.
+
+## A save that crawls after a return
+
+In `sim latency --machines 144 --cores 1 --epochs 3 --weight 512 --freeze --thaw 30`, input waits over 120 s for a save
+that began while the machines were away. On 64 machines it waits for 30 s. We guessed that rebuilding was in its way. So
+faa58779 had repair give way while input waits for a save, and counted a node that lacks 32 entries as far behind. Both
+runs were then just the same, so we took that back. We do not know the cause.
 
 ## On 250 machines
 
@@ -57,3 +65,32 @@ Nothing changes in an epoch with no fault, unless one entry has over 48 KiB.
 cluster, and how soon are epochs on time again? Processes on one machine cannot say. There 41 nodes on quick links came
 back well even with release 0.6, since packets cost them little, and the grid's relays begin only above 128 nodes. So
 the run needs the 250 on which the collapse was seen.
+
+**The run.** It had default settings, TLS, manual epochs and four producers, with `identity` at scale 0.25, seed 917.
+That is 0.5M changes a second. The program was a `quick` build of faa58779, which has those two changes, and lacks
+[the bound on held batches](bugs/held-batches-got-the-open-epoch-refused.md). The leader and 123 others were paused
+after epoch 30. It is one run, which took 51 core-hours. The run of 0.6 had another graph of that rate, a release build
+and other machines. Such machines are virtual, differ up to twofold, and spend their own core on a tunnel.
+
+| After the return | 0.6 | Now | The aim |
+|---|--:|--:|--:|
+| The longest wait for an announcement | 62 s | **8.7 s,** and 10.8 s from the last before the return | Under 5 s |
+| Epochs announced | 13 in 255 s | 225 in 205 s | |
+| Until the 124 served | 38 had after 255 s | All after 18 s, and half after 15 | |
+| Until they were first ready | | Nine in ten after 18 s, and the last after 91 | |
+| Elections | 4 | 0 | |
+| The most memory of any node | 2.8 GiB | 1.0 GiB | |
+| Until epochs were on time | Not within the run | **Not within the run** | 70 s |
+
+**The collapse is gone, and both aims are missed.** All 260 digests were checked, and right. No node crashed.
+
+- Before the fault the median epoch took 430 ms. The first epoch after it took 27 s, and the survivors announced five in
+  70 s.
+- The cluster was 65 s behind at the return, and 101 s behind 85 s later. Until then one replica had 72 members, as
+  during the pause, and epochs took about 1.5 s each.
+- From there it gained a third of a second in each epoch, and was 45 s behind at the end. It would have been on time
+  about 300 s after the return.
+- **Saving is now what holds it back.** The median node held input for a save for over three quarters of the time from
+  30 s on, and was about half idle. No input was refused for memory on the node whose log we read.
+- The median node that returned rebuilt 17 fragments. But 27 were unready for rebuilding at some time, and one rebuilt
+  2,004. We did not find out why.

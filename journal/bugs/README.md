@@ -276,6 +276,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [guessing-in-a-replay-froze-a-node](guessing-in-a-replay-froze-a-node.md) | Guessing in a replay froze a node |
 | [halted-job-with-a-text-filter-could-not-be-mended](halted-job-with-a-text-filter-could-not-be-mended.md) | No command could mend a halted job that filters on a word |
 | [hand-over-left-a-producer-to-its-namesake](hand-over-left-a-producer-to-its-namesake.md) | `token hand-over` left a producer to the token of its name |
+| [held-batches-got-the-open-epoch-refused](held-batches-got-the-open-epoch-refused.md) | Held batches got the open epoch refused |
 | [history-filled-the-disks](history-filled-the-disks.md) | History filled the disks, and input stayed refused after it had expired |
 | [honest-force-contradicts-an-announcement](honest-force-contradicts-an-announcement.md) | `--force` contradicts an announcement, even when the operator's word is true |
 | [hubs-is-refused-after-removals](hubs-is-refused-after-removals.md) | `hubs` is refused after early removals |

@@ -16,7 +16,7 @@ being computed waits for their announcements. A batch that comes while the job i
 
 A batch whose room was used up while it was being stored is admitted afresh.
 
-The backlog now clears in 1 s, with no `429`. With one producer of five times the rate, it takes 2 s.
+The backlog now clears in 1 s, with no `429`. With one producer of five times the rate, it takes 3 s.
 
 **Cost.** Such a batch is refused after 5 s in which the cluster makes no progress, where it was refused at once or
 after 1 s. Meanwhile it takes some of the room for uploads.

@@ -13,4 +13,5 @@ again by its own node. The forwarded copy might still apply, so that node turned
 room is [held](a-backlog-never-drained.md) like the rest. If that does not help, it gets `429` and the true reason, with
 the outcome `unknown`.
 
-**Test.** `a_small_batch_that_finds_no_room_is_told_so_though_others_are_forwarded`. In the finder's script, 2,062 batches got `200` and 201 got `429`, since two senders still take each other's turns.
+**Test.** `a_small_batch_that_finds_no_room_is_told_so_though_others_are_forwarded`. In the finder's script, 2,062
+batches got `200` and 201 got `429`, since two senders still take each other's turns.
