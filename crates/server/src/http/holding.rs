@@ -3,8 +3,8 @@
 //! A client that is refused sleeps for a second, and an epoch cannot close without its batch. A cluster that is behind
 //! would close one epoch in each such sleep, which is just the rate at which they fall due, and never catch up.
 //!
-//! A held batch has given up its turn, and counts as a slow upload, so it keeps no other out. It is admitted afresh
-//! afterwards, so to hold it gives out no room.
+//! A held batch has given up its turn, counts as a slow upload, and takes little of the free memory, so it keeps no
+//! other out. It is admitted afresh afterwards, so to hold it gives out no room.
 
 use tidewater_cluster::{Backpressure, Failure, ledger};
 use tidewater_progress::Epoch;
@@ -17,8 +17,15 @@ use crate::gateway::{MAX_BODY_BYTES, View};
 use crate::metrics::Until;
 use crate::timings::QUEUE_TIMEOUT;
 
-/// Batches that are over one epoch from their turn may take half of the least room for uploads.
-const MOST_FAR_AHEAD_BYTES: usize = MAX_BODY_BYTES;
+/// The forecast counts held batches about twice over, as it does all that the process takes. So they may have this
+/// part of what it leaves free, which leaves the open epoch half.
+const FREE_MEMORY_ONE_IN: u64 = 4;
+/// Or else this part of the budget, since a forecast is briefly at its limit while a backlog is being computed.
+const BUDGET_ONE_IN: u64 = 128;
+
+/// How often a batch is admitted afresh after others have taken the room that it was given. Each time it is stored
+/// again, so many senders that keep taking each other's turns must be refused in the end.
+const MOST_RACES: u32 = 3;
 
 /// How far the cluster has come.
 #[derive(Clone, Copy, PartialEq)]
@@ -43,16 +50,27 @@ impl Progress {
 pub(super) enum Awaited {
     Opening(Epoch),
     Announcement(Epoch),
+    /// The room that it was given has been used up since, and there may be more by now.
+    Nothing,
 }
 
 impl Awaited {
-    /// For a batch that was meant for `epoch`, and was offered at that `progress`.
-    pub(super) fn after(failure: &Failure, epoch: Epoch, progress: Progress) -> Option<Awaited> {
+    /// For a batch that was meant for `epoch`, and was offered at that `progress`. It counts the `races` that it loses.
+    pub(super) fn after(
+        failure: &Failure,
+        epoch: Epoch,
+        progress: Progress,
+        races: &mut u32,
+    ) -> Option<Awaited> {
         use ledger::Failure::{NoRoom, NoRoomAhead, NoRoomInDoubt};
         match *failure {
             // Only the next epoch's batches try again. The rest would race them for the room, and be stored in vain.
             Failure::Ledger(NoRoomAhead { open } | NoRoomInDoubt { ahead_of: Some(open) }) => {
                 Some(Awaited::Opening(open.next().max(Epoch(epoch.0.saturating_sub(1)))))
+            }
+            Failure::Ledger(NoRoom | NoRoomInDoubt { ahead_of: None }) if *races < MOST_RACES => {
+                *races += 1;
+                Some(Awaited::Nothing)
             }
             Failure::Ledger(NoRoom | NoRoomInDoubt { ahead_of: None })
             | Failure::Backpressure(Backpressure::Memory(_))
@@ -66,6 +84,7 @@ impl Awaited {
         match self {
             Awaited::Opening(epoch) => progress.open >= epoch,
             Awaited::Announcement(epoch) => progress.unannounced > epoch,
+            Awaited::Nothing => true,
         }
     }
 
@@ -80,9 +99,9 @@ impl Awaited {
         let mut seen = Progress::of(&view.borrow());
         let (until, is_far) = match self {
             Awaited::Opening(epoch) => (Until::Close, epoch > seen.open.next()),
-            Awaited::Announcement(_) => (Until::Job, false),
+            Awaited::Announcement(_) | Awaited::Nothing => (Until::Job, false),
         };
-        if is_far && api.metrics.holds.bytes() + bytes > MOST_FAR_AHEAD_BYTES {
+        if !self.has_come(seen) && !may_hold(api, bytes, is_far).await {
             return None;
         }
         let event = async {
@@ -102,6 +121,18 @@ impl Awaited {
         let (came, room) = as_slow_upload(api, connection, (until, bytes), event).await?;
         came.map(|()| room)
     }
+}
+
+/// Whether there is memory to hold so many more `bytes`. A batch that `is_far` from its turn leaves half of that to
+/// the next epoch's, and half of the least room for uploads.
+async fn may_hold(api: &Api, bytes: usize, is_far: bool) -> bool {
+    let Some(memory) = api.gateway.events.read(|node| node.status().memory).await else {
+        return false;
+    };
+    let free = memory.limit().saturating_sub(memory.needed.max(memory.used));
+    let most = (free / FREE_MEMORY_ONE_IN).max(memory.budget / BUDGET_ONE_IN);
+    let most = if is_far { (most / 2).min(MAX_BODY_BYTES as u64) } else { most };
+    (api.metrics.holds.bytes() + bytes) as u64 <= most
 }
 
 /// Waits for an `event` with a batch of so many `bytes` in hand. Gives up if uploads need the room.
