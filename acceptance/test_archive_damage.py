@@ -60,7 +60,9 @@ def test_a_copy_of_a_backup_under_another_name_still_names_the_old_cluster(
 
 def test_an_archive_that_keeps_growing_finds_a_damaged_file_of_its_backup(sites: Sites, folder: Path) -> None:
     old = sites("--archive", folder.as_uri(), nodes=1)
-    old.await_archive(old.pass_epochs(2)[-1])
+    old.pass_epochs(2)
+    old.back_up(folder.as_uri())
+    old.await_archive(old.pass_epochs(1)[0])
     before = set(folder.glob("*/backups/*"))
     damage(next(folder.glob("*/blobs/*")))
     eventually(lambda: old.pass_epochs(1) and set(folder.glob("*/backups/*")) - before, seconds=120)

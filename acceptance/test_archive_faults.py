@@ -32,6 +32,13 @@ def a_year_ahead(tmp_path, monkeypatch):
     return switch
 
 
+def leap_unseen(site: Site, switch: Path) -> None:
+    """A node that ran through the leap would keep its own time."""
+    site.kill(0)
+    switch.touch()
+    site.start(0)
+
+
 def days_of_backups(folder):
     """How many days after the first each backup began, in the order of the log."""
     taken = [int(file.name.split("_")[1]) for file in sorted(folder.glob("*/backups/*"))]
@@ -46,7 +53,7 @@ def test_the_latest_backup_is_the_last_in_the_log_though_the_clocks_were_set_bac
     old, url = sites(nodes=1), folder.as_uri()
     old.pass_epochs(1)
     old.back_up(url)
-    a_year_ahead.touch()
+    leap_unseen(old, a_year_ahead)
     eventually(lambda: old.back_up(url) and days_of_backups(folder)[-1] == 365)
     a_year_ahead.unlink()
     eventually(lambda: old.back_up(url) and days_of_backups(folder)[-1] == 0)
@@ -59,7 +66,7 @@ def test_a_clock_that_jumps_expires_nothing(a_year_ahead, sites, folder):
     old = sites("--archive", folder.as_uri(), "--backup-every", "1s", nodes=1)
     first, _ = old.pass_epochs(2)
     before = set(folder.glob("*/backups/*"))
-    a_year_ahead.touch()
+    leap_unseen(old, a_year_ahead)
     eventually(lambda: days_of_backups(folder).count(365) >= 3, 30)
     a_year_ahead.unlink()
     eventually(lambda: days_of_backups(folder)[-2:] == [0, 0])

@@ -169,29 +169,51 @@ fn machines_as_slow_as_128_real_ones_are_on_time_through_several_saves_and_the_l
     assert!(loss.generations == 1 && loss.worst <= Duration::from_millis(520), "{figures:#}");
 }
 
+/// Five long runs on very slow machines. See `journal/bugs/latency-guards-drew-lots.md` for how seeds differ.
+fn run_slowly(flags: &str) -> Vec<Figures> {
+    let runs =
+        run_seeds(&format!("--machines 16 --slowdown 6 --full-saves --await-saves {flags}"), 5);
+    for figures in &runs {
+        println!("{figures:#}");
+        assert_eq!((figures.elections, figures.generations), (0, 0));
+        assert!(figures.median(&Step::ALL) <= Duration::from_millis(360));
+        assert!(figures.worst(&Step::ALL) <= Duration::from_millis(470));
+    }
+    assert!(median_of(&runs, |it| it.median(&Step::ALL)) <= Duration::from_millis(350));
+    runs
+}
+
 /// Some rules begin to act only near the limit on unsaved work. Input must wait for the end of the second save.
 #[test]
 fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
-    let runs = run_seeds("--machines 16 --epochs 120 --slowdown 6 --full-saves --await-saves", 3);
+    let runs = run_slowly("--epochs 120");
+    let wait = |it: &Figures| it.waits.values().sum::<u32>();
+    let waits_only_after = |it: &Figures, epoch| it.waits.keys().all(|it| it.0 > epoch);
+    let apply = |it: &Figures| it.worst(&[Step::Apply]);
     for figures in &runs {
-        println!("{figures:#}\n{:?}", figures.waits);
-        assert!(figures.saves >= 2 && figures.elections + figures.generations == 0);
+        assert!(waits_only_after(figures, 86), "input waits too soon");
+        assert!(wait(figures) <= 43, "input waits too long");
+        assert!(figures.saves >= 2 && (60..=85).contains(&figures.checkpoint_age()));
+        assert!(apply(figures) <= Duration::from_millis(110));
     }
-    assert!(judged(&runs, |it| it.median(&Step::ALL).as_millis() as u64) <= 355);
-    assert!(judged(&runs, |it| it.worst(&Step::ALL).as_millis() as u64) <= 470);
-    assert!(median_of(&runs, |it| it.waits.keys().all(|it| it.0 > 87)), "input waits too soon");
-    let wait = judged(&runs, |it| it.waits.values().sum::<u32>().into());
-    assert!(wait <= 40, "input waits too long");
-    assert!((60..=85).contains(&median_of(&runs, Figures::checkpoint_age)));
-    assert!(judged(&runs, |it| it.worst(&[Step::Apply]).as_millis() as u64) <= 100);
+    assert!(median_of(&runs, |it| waits_only_after(it, 87)), "input waits too soon");
+    assert!(median_of(&runs, wait) <= 30, "input waits too long");
+    assert!(median_of(&runs, apply) <= Duration::from_millis(100));
+}
+
+fn assert_recovered(figures: &Figures) {
+    let stall = figures.stall.unwrap();
+    assert!(stall <= Duration::from_secs(30), "the recovery is late: {stall:?}");
 }
 
 /// The fault comes with so many `epochs` unsaved.
 fn recover_with_unsaved(epochs: u32, slowdown: u32) {
     let flags = "--machines 16 --full-saves --await-saves --freeze";
-    let flags = format!("{flags} --epochs {epochs} --slowdown {slowdown}");
-    let stall = run_long(&flags, 355, 470).stall.unwrap();
-    assert!(stall <= Duration::from_secs(30), "the recovery is late: {stall:?}");
+    assert_recovered(&run_long(
+        &format!("{flags} --epochs {epochs} --slowdown {slowdown}"),
+        355,
+        470,
+    ));
 }
 
 #[test]
@@ -201,7 +223,7 @@ fn slow_machines_recover_in_time_with_a_minute_of_epochs_unsaved() {
 
 #[test]
 fn slower_machines_recover_in_time_with_a_minute_of_epochs_unsaved() {
-    recover_with_unsaved(60, 6);
+    run_slowly("--freeze --epochs 60").iter().for_each(assert_recovered);
 }
 
 #[test]

@@ -281,6 +281,10 @@ fn a_changed_job_replays_past_the_cuts_at_which_its_digests_differ() {
     fails.store(true, Ordering::Relaxed);
     let failed = world.send_epoch(0);
     world.run_until(|world| world.node(0).ledger().state().builds().is_fenced(failed));
+    let (build, resumes) =
+        (Some(JOB_CHANGE.build), world.node(0).ledger().state().builds().resumes);
+    let allow = |it: &mut tidewater_ledger::Ledger, now| it.allow_new_history(build, resumes, now);
+    world.request(0, |node, now| node.ask_ledger(allow, now)).unwrap();
     ask(&mut world, JOB_CHANGE).unwrap();
     world.run_until(|world| world.node(0).status().builds.build == JOB_CHANGE.build);
     assert!(world.node(0).status().checkpoint.is_none());
