@@ -7,6 +7,8 @@ import json
 from collections.abc import Iterable
 from typing import Any, NamedTuple
 
+from backup_sites import Site
+
 Pair = tuple[int, int]
 PLACE = ("txId", "lsn", "gtid", "file", "pos", "row")
 
@@ -19,6 +21,14 @@ class Event(NamedTuple):
     pair: Pair | None
     op: str
     snapshot: str
+
+
+def look(site: Site) -> tuple[int, set[Pair]]:
+    """Closes an epoch, and gives its links."""
+    client = site.client()
+    client.close(epoch := client.status()["open_epoch"])
+    rows = client.export("keyed_links", client.wait_for(epoch).epoch).to_pylist()
+    return epoch, {(min(it["from"], it["to"]), max(it["from"], it["to"])) for it in rows if it["to"] is not None}
 
 
 def bare(text: bytes) -> dict[str, Any]:

@@ -9,6 +9,7 @@ the end the links must equal the table, and each epoch that was looked at must h
 import contextlib
 import itertools
 import json
+import lzma
 import os
 import random
 import subprocess
@@ -24,11 +25,13 @@ from backup_sites import Site, result_of
 from broker import Broker, Topic
 from cluster import eventually
 from databases import TABLE, Debezium, MySql, Postgres
-from debezium_record import Pair, Record
+from debezium_record import Pair, Record, look
 from real_debezium import FLAGS, SIGNALS
 
 SEEDS = range(*map(int, os.environ.get("SEEDS", "0:2").split(":")))
-KEYS, LARGE, SESSIONS, STEPS = 200, 5000, 5, 6
+# With this, the storm is short, and its topic is kept in that folder, for `test_kafka_storms.py`.
+RECORD = os.environ.get("RECORD")
+KEYS, LARGE, SESSIONS, STEPS = 200, 1200 if RECORD else 5000, 5, 2 if RECORD else 6
 
 
 class Storm:
@@ -86,14 +89,6 @@ class Storm:
 
     def table(self) -> set[Pair]:
         return {(int(payer), int(payee)) for payer, payee in self.database.sql("select payer, payee from links")}
-
-
-def look(site: Site) -> tuple[int, set[Pair]]:
-    """Closes an epoch, and gives its links."""
-    client = site.client()
-    client.close(epoch := client.status()["open_epoch"])
-    rows = client.export("keyed_links", client.wait_for(epoch).epoch).to_pylist()
-    return epoch, {(min(it["from"], it["to"]), max(it["from"], it["to"])) for it in rows if it["to"] is not None}
 
 
 def read_all(topic: Topic, count: int) -> list[tuple[int, int, bytes | None, bytes | None]]:
@@ -190,7 +185,11 @@ def test_the_links_follow_a_table_through_a_storm(
             tasks[0].result()
 
         assert look(site)[1] == storm.table() and topic.connectors[-1].poll() is None
-        record = Record(read_all(topic, partitions))
+        record = Record(records := read_all(topic, partitions))
+        if RECORD:
+            texts = [(*it[:2], *(part and part.decode() for part in it[2:])) for it in records]
+            kept = json.dumps({"table": sorted(storm.table()), "records": texts})
+            Path(RECORD, f"seed-{seed}.json.xz").write_bytes(lzma.compress(kept.encode()))
         known = {
             it["epoch"]: it["offsets"] for it in topic.read(".announcements") if it["offsets"] and it["epoch"] in epochs
         }

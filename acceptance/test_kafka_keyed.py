@@ -1,6 +1,7 @@
 """A table's rows are kept under their keys. The crate's own tests try them in every order."""
 
 import json
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -8,7 +9,7 @@ import pytest
 from backup_sites import Site, result_of
 from broker import Topic
 from cluster import eventually
-from connector import SET_ASIDE, Tally, expire, leave_a_round_unsent, refusal, wait_for_round
+from connector import SET_ASIDE, Tally, expire, leave_a_round_unsent, refusal, wait_for_round, why_it_stops
 from registry import Registry, record
 from test_kafka_avro import avro
 
@@ -193,6 +194,21 @@ def test_a_row_that_needs_a_word_is_applied_once_that_is_given(
     topic.connect(site, SET_UP, *word)
     Tally(site).reaches(1)
     assert linked(site) == links
+
+
+def test_debeziums_settings_are_read_from_kafka_connect_at_the_start_and_later(sites: Sites, topic: Topic) -> None:
+    tally, config = Tally(site := sites(nodes=1)), {"connector.class": "io.debezium.connector.mysql.MySqlConnector"}
+    flags = [SET_UP, "--kafka-connect", Registry({"/connectors/shop/config": config}).url + "/connectors/shop"]
+    topic.write([event("c", 1, 1, link(1))], partition=0)
+    assert "skipped.operations=none" in refusal(topic, site, *flags)
+    config |= {"skipped.operations": "none", "value.converter": "org.apache.kafka.connect.json.JsonConverter"}
+    assert "replace.null.with.default=false" in refusal(topic, site, *flags)
+    assert tally.count() == 0
+    config["value.converter.replace.null.with.default"] = "false"
+    connector = topic.connect(site, *flags, stderr=subprocess.PIPE, text=True)
+    tally.reaches(1)
+    config["skipped.operations"] = "t"
+    assert "take a whole snapshot" in why_it_stops(connector)
 
 
 def test_a_negative_id_from_mysql_needs_a_word_though_ids_are_text(sites: Sites, topic: Topic) -> None:

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 from backup_sites import Site, result_of
 from broker import Topic
-from cluster import eventually
+from cluster import PROGRAM, eventually
 from connector import Tally, leave_a_round_unsent, refusal
 from moving import clear_old_rows
 from test_kafka_keyed import SET_UP, YEAR_2100, Sites, after_writing, event, link, linked
@@ -50,7 +50,11 @@ def test_the_links_are_the_tables_once_epochs_cease_to_say_loading(
     assert "take a snapshot" in topic.connect(site, stderr=subprocess.PIPE, text=True).stderr.readline()
     after_writing(topic, tally, row("r", 6, 2, snapshot="first"))
     assert after_writing(topic, tally, row("r", 6, 4, snapshot="last")) == {1: 0, 2: 1, 3: 0, 4: 1}
-    assert is_loading(site)
+    status, _ = (
+        subprocess.check_output([PROGRAM, *words, "--to", site.addresses[0]], text=True)
+        for words in (["status"], ["load", "--abandon"])
+    )
+    assert is_loading(site) and "move is unfinished" in status and "--abandon" not in status
 
     clear_old_rows(site, tmp_path, input)
     assert (is_loading(site), linked(site)) == (False, {2: 1, 4: 1})

@@ -147,3 +147,10 @@ def test_a_burst_of_malformed_records_holds_up_a_valid_one_for_only_seconds(star
     tally.reaches(1)
     # A write for each took 94 s.
     assert time.monotonic() - began < 20
+
+
+def test_an_event_is_read_though_a_field_that_is_not_was_cut_within_a_character(start_cluster, topic):
+    tally = Tally(cluster := start_cluster(nodes=1, more_flags=["--ids", "text"]))
+    topic.write([b'{"who": 1, "card": "c", "memo": "\xf0\x9f"}'], partition=0)
+    topic.connect(cluster, "--link", "who=card")
+    tally.reaches(1)

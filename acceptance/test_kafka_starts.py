@@ -4,7 +4,7 @@ import contextlib
 import time
 
 from broker import Topic
-from connector import Tally, refusal, star
+from connector import Tally, expire, refusal, star
 from test_kafka_events import at
 from test_kafka_unlinks import Sites, sums
 
@@ -36,3 +36,13 @@ def test_a_connector_that_has_read_nothing_takes_a_new_start_for_all_its_topics(
         topic.connect(site, "--start-at", at(start + 21))
         tally.reaches(3)
     assert sums(site) == {12: 1, 22: 1, 32: 1}
+
+
+def test_a_first_start_that_stopped_binds_no_later_one(sites: Sites, topic: Topic) -> None:
+    tally, topic.assurances = Tally(site := sites(nodes=1)), []
+    for to in range(4):
+        topic.write(star(to + 1, 1), partition=to % 2)
+    assert "--clocks-agree" in refusal(topic, site)
+    expire(topic, before=1)
+    topic.connect(site, "--clocks-agree")
+    tally.reaches(3)

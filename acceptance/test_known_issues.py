@@ -7,6 +7,7 @@ import pytest
 from backup_sites import Site
 from broker import Topic
 from connector import Tally
+from test_kafka_keyed import after_writing, event, link
 from test_kafka_unlinks import sums
 
 Sites = Callable[..., Site]
@@ -42,3 +43,33 @@ def test_known_bug_a_truncation_that_debezium_skips_leaves_every_link(sites: Sit
     topic.connect(site, "--debezium-set-up")
     tally.reaches(2)
     check(set(sums(site)), right={2}, known={1, 2})
+
+
+def test_known_bug_the_changes_that_follow_a_blocking_snapshot_show_an_older_row(sites: Sites, topic: Topic) -> None:
+    tally = Tally(site := sites(nodes=1))
+    topic.connect(site, "--debezium-set-up")
+    # The row was changed to 2 and then to 3 after Debezium had paused, and before it read the table.
+    after_writing(topic, tally, event("r", 10, 1, link(3), snapshot="last", ts_ms=50))
+    check(set(after_writing(topic, tally, event("u", 20, 1, link(2)))), right={3}, known={2})
+
+
+def test_known_bug_a_failover_that_repeats_the_middle_of_a_transaction_further_on_shows_an_older_row(
+    sites: Sites, topic: Topic
+) -> None:
+    def change(to: int, pos: int) -> tuple[bytes, bytes]:
+        return event("u", 5, 1, link(to), connector="mysql", gtid="uuid:7", file="bin.1", pos=pos)
+
+    tally = Tally(site := sites(nodes=1))
+    topic.connect(site, "--debezium-set-up")
+    for to in 1, 2, 3:
+        after_writing(topic, tally, change(to, 100 + to))
+    check(set(after_writing(topic, tally, change(2, 902))), right={3}, known={2})
+
+
+def test_known_bug_a_snapshot_of_one_row_may_keep_the_rows_that_it_lacks(sites: Sites, topic: Topic) -> None:
+    tally = Tally(site := sites(nodes=1))
+    topic.connect(site, "--debezium-set-up")
+    after_writing(topic, tally, event("c", 1, 1, link(1)))
+    # Another table has the row that is marked as the last.
+    after_writing(topic, tally, event("r", 10, 2, link(2), snapshot="first"))
+    check(set(after_writing(topic, tally, event("c", 20, 3, link(3)))), right={2, 3}, known={1, 2, 3})

@@ -24,6 +24,7 @@ use crate::progress::Progress;
 use crate::registry::Registry;
 use crate::roster::Roster;
 use crate::round::{Part, Round};
+use crate::settings::{self, Settings};
 use crate::sieve::Sieve;
 use crate::source::Source;
 use crate::supply::Supply;
@@ -68,6 +69,9 @@ pub struct Kafka {
     /// Where Avro's schemas are [default: `schema.registry.url` in --properties]
     #[arg(long, value_name = "URL")]
     schema_registry: Option<String>,
+    /// Debezium's connector, such as `http://HOST:8083/connectors/NAME`. Stop whenever its settings are wrong
+    #[arg(long, value_name = "URL", value_parser = settings::url_of, requires = "debezium_set_up")]
+    kafka_connect: Vec<reqwest::Url>,
     /// Starts the names of the connector's own topics [default: the name of --topic]
     #[arg(long)]
     name: Option<String>,
@@ -185,6 +189,7 @@ impl Kafka {
         if wants_keys && !mapping.is_keyed && self.also.is_empty() {
             eprintln!("note: {}", moving::offer(topic, &mapping.input));
         }
+        let settings = Settings::check(&self.kafka_connect, mapping.is_keyed).await?;
         let announcements = own("announcements").await?;
         let cluster = client.cluster().context("the cluster did not give its id")?;
         if progress.head().is_some_and(|it| it.round.cluster != cluster) {
@@ -211,7 +216,8 @@ impl Kafka {
         intake.claim_cluster().await?;
         eprintln!("reading changes from `{topic}`, and announcing to `{name}.announcements`");
         let publish = publisher::run(epochs, &announcements, intake.offsets());
-        tokio::try_join!(intake.run(), publish, self.write_alerts(brokers, name)).map(drop)
+        tokio::try_join!(intake.run(), publish, self.write_alerts(brokers, name), settings.watch())
+            .map(drop)
     }
 
     /// Each one's input and name. The main one is first.

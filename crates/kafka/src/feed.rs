@@ -151,7 +151,7 @@ impl<'a> Feed<'a> {
     pub async fn leave_out_repeats(&mut self, before: &Part, portion: &mut Portion) -> Result<()> {
         ensure!(
             self.assurances.debezium_set_up || portion.sifted.events.is_empty(),
-            "`{}` has Debezium's events, which cannot show its settings; give --debezium-set-up if it has always had skipped.operations=none (which is not its default), replace.null.with.default=false in its converter, no message.key.columns that are not unique, and no filter on a blocking snapshot; an input without keys, such as `flags` or one fed with --no-keys, also needs snapshot.max.threads=1 (see docs/kafka.md)",
+            "`{}` has Debezium's events, which cannot show its settings; give --debezium-set-up if it has always had skipped.operations=none (which is not its default), replace.null.with.default=false in its converter, no message.key.columns that are not unique, and no filter on a blocking snapshot; an input without keys, such as `flags` or one fed with --no-keys, also needs snapshot.max.threads=1; add --kafka-connect URL to have today's settings checked (see docs/kafka.md)",
             self.sieve.topic
         );
         if self.assurances.never_repeats {

@@ -133,11 +133,13 @@ impl<'a> Intake<'a> {
         result
     }
 
-    /// Whether the options say to begin elsewhere than a `round` that has read nothing.
+    /// Whether a `round` that has read nothing is to give way to the start that this process would choose.
     fn starts_elsewhere(&self, round: &Round) -> bool {
         let start_at = self.supply.main().source.overrides.start_at;
         let differs = start_at.is_some_and(|it| round.main.start_at != Some(it));
-        (differs || self.relatives.continues_from.is_some())
+        (differs
+            || self.relatives.continues_from.is_some()
+            || round.parts().any(|it| it.had_backlog))
             && !(self.has_chosen_start || round.has_begun())
             && round.main.topic == self.supply.main().topic()
             && round.parts().all(|it| it.taken_from.is_none())
@@ -146,7 +148,8 @@ impl<'a> Intake<'a> {
     /// Writes the round with which the topics begin, perhaps in place of a `head` that has read nothing.
     async fn begin(&mut self, head: Option<&Entry>) -> Result<()> {
         let Feed { source, mapping, .. } = self.supply.main();
-        let main = source.first_part(mapping.clone(), source.overrides.start_at).await?;
+        let start_at = source.overrides.start_at.or(head.and_then(|it| it.round.main.start_at));
+        let main = source.first_part(mapping.clone(), start_at).await?;
         let mut round = Round::first(self.cluster, self.delivery.lineage.clone(), main);
         round.after = head.map(|it| it.link);
         if let Some(name) = self.relatives.continues_from {

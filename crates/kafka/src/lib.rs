@@ -35,7 +35,7 @@
 //! |---|---|
 //! | `broker`, `record` | Ask Kafka, through librdkafka, which no other module knows. |
 //! | `source`, `start`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
-//! | `assurances`, `lookout` | Stop where a batch might end at a state that the topic was never in. |
+//! | `assurances`, `settings`, `lookout` | Stop where a batch might end at a state that the topic was never in. |
 //! | `mapping`, `encoding`, `faults`, `registry`, `input`, `sieve`, `batch_size`, `feed`, `supply` | Turn records into a batch, and stop at one that cannot be read. |
 //! | `mirror`, `quiet`, `moving` | Turn a table's changes into keyed rows, which may come twice or late. |
 //! | `keys`, `last_epoch`, `repeats`, `recall` | For other inputs, keep the order of settings, and leave out what Debezium repeats. |
@@ -80,6 +80,7 @@ mod registry;
 mod repeats;
 mod roster;
 mod round;
+mod settings;
 mod sieve;
 mod source;
 mod start;

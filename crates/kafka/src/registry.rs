@@ -18,7 +18,7 @@ pub struct Registry {
     /// Of its replicas, without any password.
     urls: Vec<Url>,
     login: Option<(String, String)>,
-    /// By id, and by whether the reading is strict.
+    /// By id, and by the format of the round.
     known: BTreeMap<(u32, u32), Arc<Schema>>,
 }
 
@@ -170,7 +170,7 @@ impl Registry {
 }
 
 /// The certificates in a PEM `file`, or else the system's.
-fn trusted(file: Option<&str>) -> Result<Vec<Certificate>> {
+pub fn trusted(file: Option<&str>) -> Result<Vec<Certificate>> {
     let Some(file) = file else {
         let system = rustls_native_certs::load_native_certs().certs;
         return Ok(system.iter().map(|it| Certificate::from_der(it)).collect::<Result<_, _>>()?);

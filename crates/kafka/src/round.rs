@@ -71,6 +71,9 @@ pub struct Part {
     /// In milliseconds from 1970. The records with earlier timestamps are a backfill's.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub start_at: Option<i64>,
+    /// Whether records were waiting when its start was chosen. If none has been read, the connector has never worked.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub had_backlog: bool,
     /// By partition.
     pub spans: Vec<Span>,
     /// If its rows are keyed, what their versions depend on. A round without a batch has none.

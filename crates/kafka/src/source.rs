@@ -98,6 +98,7 @@ impl<'a> Source<'a> {
             topic_id: self.id.clone(),
             mapping,
             start_at,
+            had_backlog: spans.iter().zip(&ends).any(|(it, end)| it.offsets.end < end.offset),
             spans,
             ..Part::default()
         })

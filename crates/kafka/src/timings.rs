@@ -58,6 +58,8 @@ pub const SNAPSHOT_THREADS_START_WITHIN: Duration = Duration::from_secs(2);
 /// A producer that a broker has turned away tries again within a second. So by this long after a snapshot's last row,
 /// a partition that could be reached all the while has had its rows too.
 pub const SNAPSHOT_ARRIVES_WITHIN: Duration = Duration::from_secs(4);
+/// How often Kafka Connect is asked for Debezium's settings. A change restarts Debezium, which takes about as long.
+pub const CHECK_SETTINGS_EVERY: Duration = Duration::from_secs(2);
 /// How often a batch is offered to the epochs that a salvage has reopened.
 pub const OFFER_EVERY: Duration = Duration::from_millis(200);
 /// A `--start-at` that is further ahead of this machine's clock is a mistake, and would leave out live records.

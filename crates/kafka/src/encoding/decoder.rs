@@ -118,6 +118,14 @@ impl<'a> Decoder<'a, '_> {
     /// Adds the rows of one record, unless it is an event that `is_repeat`.
     pub fn read(&mut self, key: &[u8], value: &[u8], is_repeat: bool) -> Result<()> {
         let outer = Outer { key, is_repeat, types: &Types::default(), is_payload: false };
+        // Text that was cut within a character spoils only its own field of an event.
+        if let Some(sightings) = self.sightings.as_mut().filter(|_| self.dialect.is_typed())
+            && value.starts_with(b"{")
+            && str::from_utf8(value).is_err()
+            && sightings.read(value)?
+        {
+            return sightings.push(outer.types, self.dialect.hints, &mut self.rows);
+        }
         let (schemas, is_exact) = (self.schemas, self.dialect.judges());
         let text = match schema_id(value).and_then(|id| schemas.get(&id)).map(|it| &**it) {
             Some(Schema::Avro(avro)) => {
@@ -199,7 +207,7 @@ impl<'a> Decoder<'a, '_> {
 
     fn read_sightings(&mut self, text: &str, outer: Outer) -> Result<()> {
         let sightings = self.sightings.as_mut().expect("the records are events");
-        if !sightings.read(text)? {
+        if !sightings.read(text.as_bytes())? {
             let (object, names) = (serde_json::from_str::<Object>(text)?, sightings.names());
             ensure!(!debezium::is_event(&object), TABLE_FOR_EVENTS);
             if !outer.is_payload && object.has("payload") && object.has("schema") {

@@ -29,8 +29,8 @@ impl<'a> Sightings<'a> {
     }
 
     /// Reads an object, and returns whether it has any of those.
-    pub fn read(&mut self, json: &str) -> Result<bool> {
-        self.event.read(json.as_bytes())?;
+    pub fn read(&mut self, json: &[u8]) -> Result<bool> {
+        self.event.read(json)?;
         Ok((0..self.names.len()).any(|it| self.event.has(it)))
     }
 

@@ -10,6 +10,8 @@ use super::object::Object;
 pub struct Stamp {
     /// Places can be compared only within one log.
     pub log: u64,
+    /// The same, but that each instance of an Oracle cluster has its own, since their commits can come out of order.
+    pub strand: u64,
     /// Where it was logged. Transactions overlap, so that need not be the order of one row's changes.
     pub place: u128,
     /// It does not fall from one transaction to the next.
@@ -68,16 +70,17 @@ impl Stamp {
         } else {
             let commit = groups("commit_lsn");
             let place = groups("change_lsn").or(commit)?;
-            let step = number("command_id").map_or((place, Steps::MayFall), |it| (it, Steps::Rise));
-            ("", place, commit, step)
+            ("", place, commit, (number("command_id").unwrap_or(place), Steps::MayFall))
         };
         let commit = commit.unwrap_or(place);
         let transaction = match text("txId") {
             Some(id) => SipHasher13::new().hash(id.as_bytes()),
             None => SipHasher13::new().hash(&commit.to_le_bytes()),
         };
+        let log = hash_of(source, &["connector", "name", "server_id"], origin);
         Some(Self {
-            log: hash_of(source, &["connector", "name", "server_id"], origin),
+            log,
+            strand: log ^ number("redo_thread").map_or(0, |it| it.saturating_sub(1) as u64),
             place,
             commit,
             reach: commit.max(place),

@@ -42,7 +42,7 @@ pub struct Ruler {
 impl Point {
     pub fn of(stamp: &Stamp, read_at: i64) -> Self {
         let (commit, place) = (Position(stamp.commit), Position(stamp.place));
-        Self { log: stamp.log, commit, place, time: stamp.time, read_at }
+        Self { log: stamp.strand, commit, place, time: stamp.time, read_at }
     }
 
     /// A log can go back, as after a restore. Both clocks then show that.

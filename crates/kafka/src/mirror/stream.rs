@@ -144,7 +144,7 @@ impl Stream {
     pub fn is_put_back(&self, row @ Reading { began, .. }: Reading, read_at: i64) -> bool {
         let is_ahead = |it: Point| {
             let is_later = it.commit > Position(began.reach) && it.time > began.time;
-            it.log == began.log && is_later && it.read_at <= read_at
+            it.log == began.strand && is_later && it.read_at <= read_at
         };
         self.snapshots.position_of(row).is_none() && self.points().any(is_ahead)
     }

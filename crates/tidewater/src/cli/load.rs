@@ -344,15 +344,19 @@ impl Load {
     }
 
     async fn abandon(&self, client: &Client, is_chosen: impl Fn(&Mark) -> bool) -> Result<()> {
-        for mark in Mark::all(client).await? {
-            if is_chosen(&mark) {
-                mark.clear(client).await?;
-                let words = format!(
-                    "{}: abandoned; the rows that were sent stay applied",
-                    mark.path.escape_debug()
-                );
-                self.print(json!({"abandoned": mark.path}), words)?;
+        let mut marks = Mark::all(client).await?;
+        marks.retain(is_chosen);
+        // Removed links count until a move's last step, so it ends only if nothing else can be meant.
+        let ends_moves = self.input.is_some() && marks.iter().all(Mark::is_move);
+        for mark in marks {
+            let path = mark.path.escape_debug();
+            if mark.is_move() && !ends_moves {
+                eprintln!("{path}: that is no load, and goes on (see docs/kafka.md)");
+                continue;
             }
+            mark.clear(client).await?;
+            let words = format!("{path}: abandoned; the rows that were sent stay applied");
+            self.print(json!({"abandoned": mark.path}), words)?;
         }
         Ok(())
     }

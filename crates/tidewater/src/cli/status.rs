@@ -168,7 +168,15 @@ impl Summary {
             }
             None => writeln!(out, "Nothing is held back.")?,
         }
-        for Mark { path, .. } in loads {
+        for mark @ Mark { path, .. } in loads {
+            if mark.is_move() {
+                writeln!(
+                    out,
+                    "A Kafka connector's move is unfinished ({path}), so removed links still count, \
+                     and epochs are announced as loading. docs/kafka.md has the steps that are left."
+                )?;
+                continue;
+            }
             writeln!(
                 out,
                 "A load is unfinished ({path}), so epochs are announced as loading. If it has \

@@ -89,6 +89,11 @@ impl Mark {
         self.key.rsplit_once('@').is_some_and(|it| it.1 == input)
     }
 
+    /// Whether it is no load's, but that of a Kafka connector which is moving to keyed rows.
+    pub fn is_move(&self) -> bool {
+        self.key.starts_with("kafka-") && self.path.ends_with("moving to keys")
+    }
+
     pub async fn set(&self, client: &Client) -> Result<()> {
         overwrite(client, &format!("{MARK}{}", self.key), &self.path).await
     }

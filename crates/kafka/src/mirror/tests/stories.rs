@@ -376,3 +376,13 @@ fn repeats_of_what_format_6_applied_lose() {
     cluster.take(0, 3, &event("u", 4, &postgres(6, 6, ""), 1));
     assert_eq!((cluster.accounts(), cluster.doubts), (vec![4], vec![]));
 }
+
+#[test]
+fn the_instances_of_an_oracle_cluster_may_commit_out_of_order() {
+    let mut cluster = Cluster::new();
+    for (thread, scn) in [(1, 50), (2, 40), (1, 60)] {
+        let source = json!({"scn": scn - 1, "commit_scn": scn, "redo_thread": thread, "ts_ms": 5});
+        cluster.take(0, scn, &event("c", scn, &source, 1));
+    }
+    assert_eq!((cluster.accounts(), cluster.doubts), (vec![40, 50, 60], vec![]));
+}
