@@ -25,11 +25,11 @@ from backup_sites import Site, result_of
 from broker import Broker, Topic
 from cluster import eventually
 from databases import TABLE, Debezium, MySql, Postgres
-from debezium_record import Pair, Record, look
+from debezium_record import Pair, Record, bare, look
 from real_debezium import FLAGS, SIGNALS
 
 SEEDS = range(*map(int, os.environ.get("SEEDS", "0:2").split(":")))
-# With this, the storm is short, and its topic is kept in that folder, for `test_kafka_storms.py`.
+# With this, the storm is short, and some keys' records are kept in that folder, for `test_kafka_storms.py`.
 RECORD = os.environ.get("RECORD")
 KEYS, LARGE, SESSIONS, STEPS = 200, 1200 if RECORD else 5000, 5, 2 if RECORD else 6
 
@@ -87,8 +87,9 @@ class Storm:
         data = json.dumps({"data-collections": [f"{self.database.schema}.links"], "type": kind})
         self.insist(f"insert into signals values ('{next(self.payees)}', 'execute-snapshot', '{data}')")
 
-    def table(self) -> set[Pair]:
-        return {(int(payer), int(payee)) for payer, payee in self.database.sql("select payer, payee from links")}
+    def table(self, condition: str = "true") -> set[Pair]:
+        rows = self.database.sql(f"select payer, payee from links where {condition}")
+        return {(int(payer), int(payee)) for payer, payee in rows}
 
 
 def read_all(topic: Topic, count: int) -> list[tuple[int, int, bytes | None, bytes | None]]:
@@ -187,8 +188,9 @@ def test_the_links_follow_a_table_through_a_storm(
         assert look(site)[1] == storm.table() and topic.connectors[-1].poll() is None
         record = Record(records := read_all(topic, partitions))
         if RECORD:
-            texts = [(*it[:2], *(part and part.decode() for part in it[2:])) for it in records]
-            kept = json.dumps({"table": sorted(storm.table()), "records": texts})
+            some = [it for it in records if it[3] and (not it[2] or bare(it[2])["id"] % 16 == 1)]
+            texts = [(*it[:2], *(part and part.decode() for part in it[2:])) for it in some]
+            kept = json.dumps({"table": sorted(storm.table("id % 16 = 1")), "records": texts})
             Path(RECORD, f"seed-{seed}.json.xz").write_bytes(lzma.compress(kept.encode()))
         known = {
             it["epoch"]: it["offsets"] for it in topic.read(".announcements") if it["offsets"] and it["epoch"] in epochs

@@ -10,6 +10,7 @@ from backup_sites import Site
 from broker import Topic
 from cluster import Cluster
 from connector import SET_ASIDE, Tally, leave_a_round_unsent, put, refusal, star
+from test_kafka_events import TEXT
 
 Sites = Callable[..., Site]
 LINK = b'{"from": "0", "to": %d, "delta": "1"}'
@@ -150,7 +151,7 @@ def test_a_burst_of_malformed_records_holds_up_a_valid_one_for_only_seconds(star
 
 
 def test_an_event_is_read_though_a_field_that_is_not_was_cut_within_a_character(start_cluster, topic):
-    tally = Tally(cluster := start_cluster(nodes=1, more_flags=["--ids", "text"]))
-    topic.write([b'{"who": 1, "card": "c", "memo": "\xf0\x9f"}'], partition=0)
-    topic.connect(cluster, "--link", "who=card")
+    tally = Tally(cluster := start_cluster(nodes=1, more_flags=TEXT))
+    topic.write([b'{"customer": 1, "card": "c", "memo": "\xf0\x9f"}'], partition=0)
+    topic.connect(cluster, "--link", "customer=card")
     tally.reaches(1)

@@ -1,4 +1,4 @@
-"""Topics that a real Debezium wrote in `seeded_debezium.py`, with its races, crashes and snapshots, are written again."""
+"""Records that a real Debezium wrote in `seeded_debezium.py`, among races, crashes and snapshots, are written again."""
 
 import contextlib
 import json

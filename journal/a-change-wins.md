@@ -55,3 +55,12 @@ A blocking snapshot reads the table later than the place at which the stream pau
 it. A row can so show its newest value, an older one, and the newest again. To leave those changes out would take proof
 that the snapshot has them. A commit's time is none, since a commit that waits for a replica is logged and not yet
 visible.
+
+## What the real thing showed
+
+`seeded_debezium.py` found a wrong guess at once. The first rule for PostgreSQL stopped at any delete of the key 0 whose
+old row had another value. Without a schema, a column's default is such a value, so three of ten storms stopped at sound
+events. The connector now asks whether any row has had such a key, and whether those values differ between deletes.
+
+A live storm takes two minutes, four servers and a download, and so is not in CI. `test_kafka_storms.py` writes some
+keys' records of three storms again.
