@@ -12,8 +12,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | Entry | In short |
 |---|---|
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
+| [a-recovery-refuses-rows-that-need-a-price](a-recovery-refuses-rows-that-need-a-price.md) | A recovery refuses the rows that need a price |
 | [an-emptied-cluster-stays-nearly-full](an-emptied-cluster-stays-nearly-full.md) | An emptied cluster stays nearly full |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
+| [flags-slow-every-epoch](flags-slow-every-epoch.md) | Every epoch takes time for each flagged account |
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
 | [hung-readers-hold-up-look-ups](hung-readers-hold-up-look-ups.md) | One node's hung reading threads hold up every look-up |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
@@ -31,7 +33,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
+| [a-conversion-outgrew-the-memory](a-conversion-outgrew-the-memory.md) | An upgrade that converts the graph outgrew the memory |
 | [a-false-leap-was-believed-for-having-lasted](a-false-leap-was-believed-for-having-lasted.md) | A false leap of the clocks was believed for having lasted |
+| [a-node-that-was-away-fetched-all-that-was-saved](a-node-that-was-away-fetched-all-that-was-saved.md) | A node that was away fetched all that was saved |
 | [a-slow-clock-in-a-bare-majority-stops-time](a-slow-clock-in-a-bare-majority-stops-time.md) | A slow clock in a bare majority stopped the closing times |
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [checkups-took-more-than-their-share](checkups-took-more-than-their-share.md) | Checkups took more than their share of a slow link |
@@ -55,6 +59,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |
+| [status-said-that-a-finished-upgrade-was-undone](status-said-that-a-finished-upgrade-was-undone.md) | `status` said that a finished upgrade was undone |
 | [stranded-load-makes-a-recovery-late](stranded-load-makes-a-recovery-late.md) | A load that rests unsaved makes a recovery late |
 | [tests-can-pass-without-testing](tests-can-pass-without-testing.md) | Three tests could pass without reaching their case |
 | [tiny-costly-epochs-outrun-the-limit](tiny-costly-epochs-outrun-the-limit.md) | Tiny but costly epochs outrun the limit on unsaved work |
@@ -66,6 +71,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
+| [a-backlog-never-drained](a-backlog-never-drained.md) | A backlog never drained |
 | [a-backup-on-a-bare-mount-point-succeeded](a-backup-on-a-bare-mount-point-succeeded.md) | A backup to a bare mount point succeeded |
 | [a-backup-was-built-on-a-damaged-file](a-backup-was-built-on-a-damaged-file.md) | A backup succeeded on top of a damaged file |
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
@@ -74,6 +80,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-dry-run-passed-what-load-refused](a-dry-run-passed-what-load-refused.md) | A dry run passed events that `load` refused |
 | [a-false-leap-lapsed-sightings-for-good](a-false-leap-lapsed-sightings-for-good.md) | A false leap of the clocks lapsed sightings for good |
 | [a-first-load-of-many-merchants-outgrows-the-forecast](a-first-load-of-many-merchants-outgrows-the-forecast.md) | A first load of many merchants outgrew the memory forecast |
+| [a-forwarded-batch-got-503-for-want-of-room](a-forwarded-batch-got-503-for-want-of-room.md) | A forwarded batch got `503` for want of room |
 | [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
 | [a-lapsed-key-passed-for-a-deletion](a-lapsed-key-passed-for-a-deletion.md) | A keyed link that had lapsed early could not be sent again after `set-time-back` |
@@ -627,7 +634,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [status-is-silent-about-a-full-disk](status-is-silent-about-a-full-disk.md) | `status` is silent about a node with a full disk |
 | [status-named-epochs-that-could-not-be-restored](status-named-epochs-that-could-not-be-restored.md) | `status` named epochs that could not be restored |
 | [status-returned-before-the-nodes-were-ready](status-returned-before-the-nodes-were-ready.md) | `status` returned before a new cluster was ready |
-| [status-said-that-a-finished-upgrade-was-undone](status-said-that-a-finished-upgrade-was-undone.md) | `status` said that a finished upgrade was undone |
 | [status-was-silent-about-a-killed-load](status-was-silent-about-a-killed-load.md) | `status` was silent about a killed load |
 | [steps-of-the-clocks-that-were-misjudged](steps-of-the-clocks-that-were-misjudged.md) | Four steps of the clocks were misjudged |
 | [stranger-hides-a-resumed-node](stranger-hides-a-resumed-node.md) | A node that is no member could hide that another was resumed |
@@ -649,6 +655,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [the-busiest-workers-shared-a-machine](the-busiest-workers-shared-a-machine.md) | A new cluster put the top and all the middles on one machine |
 | [the-console-hid-alerts](the-console-hid-alerts.md) | The console hid alerts, and opened the wrong one |
 | [the-console-hid-flags-and-causes](the-console-hid-flags-and-causes.md) | The console hid flags, and the causes of alerts |
+| [the-leader-drowned-in-copies-of-its-log](the-leader-drowned-in-copies-of-its-log.md) | The leader drowned in copies of its log |
 | [the-programs-pages-counted-as-state](the-programs-pages-counted-as-state.md) | The program's own pages counted as the job's state |
 | [the-readmes-first-commands-failed](the-readmes-first-commands-failed.md) | The README's first commands failed |
 | [the-write-token-owned-no-producers](the-write-token-owned-no-producers.md) | `write.token` owned no producers |

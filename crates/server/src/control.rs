@@ -311,9 +311,10 @@ impl Control {
     fn queue(&self, to: NodeId, message: Message, urgency: Urgency) -> Option<NodeId> {
         let (lane, transport) = (message.lane(urgency), self.transport.clone());
         let bytes = message.size();
-        if bytes - message.tail().map_or(0, Bytes::len) > SMALL_MESSAGE_BYTES {
+        let is_large = bytes - message.tail().map_or(0, Bytes::len) > SMALL_MESSAGE_BYTES;
+        if is_large || transport.encoder.is_busy(to, lane) {
             let times_deposed = transport.times_deposed();
-            self.pool(urgency).add(move || {
+            let task = self.transport.encoder.add((to, lane), move || {
                 let parts = message.encode();
                 // A leader's entries are urgent, and must not outlast its time in office.
                 if lane == Lane::Bulk || transport.times_deposed() == times_deposed {
@@ -321,9 +322,9 @@ impl Control {
                     transport.flush(to);
                 }
             });
+            task.into_iter().for_each(|task| self.pool(urgency).add(task));
             return None;
         }
-        // Fragments are queued from this thread, so that the probes behind them stay behind them.
         transport.queue_parts(to, lane, message.encode(), message.label());
         if lane != Lane::Bulk && bytes <= SMALL_MESSAGE_BYTES {
             return Some(to);
@@ -344,9 +345,11 @@ impl Control {
         let (recorder, queued_at) = (self.trace.recorder.clone(), self.trace.recorder.now());
         let guard = self.runner.guard.clone();
         pool.add(move || {
-            task.restored_engine().inspect(|engine| guard.await_room(engine));
             let (event, before) = (recorder.begin(Kind::Task, task.label()), thread_cpu_micros());
-            let done = task.run();
+            let done = match task.restored_engine() {
+                Some(engine) => guard.restore(&engine, || task.run()),
+                None => task.run(),
+            };
             let (waited, cpu) = (event.at - queued_at, thread_cpu_micros() - before);
             recorder.end(trace::Event { waited, cpu, ..event });
             events.send(Event::Task(done));
