@@ -153,5 +153,5 @@ def test_a_burst_of_malformed_records_holds_up_a_valid_one_for_only_seconds(star
 def test_an_event_is_read_though_a_field_that_is_not_was_cut_within_a_character(start_cluster, topic):
     tally = Tally(cluster := start_cluster(nodes=1, more_flags=TEXT))
     topic.write([b'{"customer": 1, "card": "c", "memo": "\xf0\x9f"}'], partition=0)
-    topic.connect(cluster, "--link", "customer=card")
+    topic.connect(cluster, "--link", "customer:customer=card:card")
     tally.reaches(1)

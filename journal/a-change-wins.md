@@ -64,3 +64,8 @@ events. The connector now asks whether any row has had such a key, and whether t
 
 A live storm takes two minutes, four servers and a download, and so is not in CI. `test_kafka_storms.py` writes some
 keys' records of three storms again.
+
+Reading the rule again showed one more doubt. A snapshot of a replica that is behind the topic puts older rows back, and
+the changes that would mend them are repeats. With MySQL, the other server's offsets show that, and the connector stops.
+A PostgreSQL standby has its primary's places, so there it looks just like a repeated signal. Release 0.6 kept the older
+rows in both.

@@ -38,6 +38,10 @@ pub enum Doubt {
     )]
     SplitTransaction,
     #[error(
+        "another MySQL server has repeated changes after a snapshot, which may have been of a replica that lacked them"
+    )]
+    LaggingSnapshot,
+    #[error(
         "this delete's key may be made up, as it is under REPLICA IDENTITY USING INDEX (set REPLICA IDENTITY DEFAULT, or give --whole-old-rows if the table has FULL)"
     )]
     UnloggedKey,

@@ -27,6 +27,9 @@ struct Mark {
     /// While changes are being left out, those of them that were in that transaction.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     again: Option<Run>,
+    /// Whether a snapshot has followed it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_overwritten: bool,
 }
 
 /// Its id, its changes in this partition, the contents of the first, and the place of the last.
@@ -56,7 +59,7 @@ pub enum Verdict {
 impl Marks {
     /// For a partition that format 6 has read this far.
     pub fn inherited(at: Option<Point>) -> Self {
-        Self(Vec::from_iter(at.map(|at| Mark { at, of: None, again: None })))
+        Self(Vec::from_iter(at.map(|at| Mark { at, of: None, again: None, is_overwritten: false })))
     }
 
     /// The last change that was applied from each log.
@@ -71,7 +74,7 @@ impl Marks {
 
     /// A snapshot brings whatever was left out.
     pub fn excuse(&mut self) {
-        self.0.iter_mut().for_each(|it| it.again = None);
+        self.0.iter_mut().for_each(|it| (it.again, it.is_overwritten) = (None, true));
     }
 
     pub fn judge(&mut self, stamp: &Stamp, identity: Identity, read_at: i64) -> Verdict {
@@ -101,7 +104,7 @@ impl Marks {
             run.unwrap_or(Transaction(stamp.transaction, Run::default(), identity.contents, 0));
         run.add(stamp, identity, read_at);
         let of = Some(Transaction(id, run, first, identity.place));
-        remember(&mut self.0, Mark { at, of, again: None });
+        remember(&mut self.0, Mark { at, of, again: None, is_overwritten: false });
         Verdict::New(doubt)
     }
 }
@@ -162,6 +165,9 @@ impl Mark {
         };
         again.add(stamp, identity, read_at);
         if (again.count, again.chain) == (run.count, run.chain) {
+            if self.is_overwritten && step != run.last {
+                return Verdict::New(Some(Doubt::LaggingSnapshot));
+            }
             // Another server has its own steps, and the rest of the transaction follows those.
             self.of = Some(Transaction(id, again, first, last));
             self.again = None;

@@ -386,3 +386,15 @@ fn the_instances_of_an_oracle_cluster_may_commit_out_of_order() {
     }
     assert_eq!((cluster.accounts(), cluster.doubts), (vec![40, 50, 60], vec![]));
 }
+
+#[test]
+fn a_snapshot_is_in_doubt_if_another_server_then_repeats_what_it_may_lack() {
+    for (pos, doubts) in [(100, vec![]), (7, vec![Doubt::LaggingSnapshot])] {
+        let mut cluster = Cluster::new();
+        let snapshot = json!({"file": "bin.1", "pos": 3, "ts_ms": 9000, "snapshot": "last"});
+        cluster.take(0, 1, &event("u", 2, &at(1, 100), 1));
+        cluster.take(0, 1, &event("r", 1, &snapshot, 9000));
+        cluster.take(0, 1, &event("u", 2, &at(1, pos), 9001));
+        assert_eq!(cluster.doubts, doubts);
+    }
+}
