@@ -126,6 +126,15 @@ def test_a_null_word_is_for_ids_and_a_databases_null_is_never_guessed(node: Load
     assert customers(node) == [0, 1, 5]
 
 
+def test_a_point_that_may_group_thousands_is_refused_where_it_matters(node: Loader) -> None:
+    words = node.write("a", text := "c;d;cents\n1;a;1.250\n2;a;0.125\n"), "--link", LINK, "--where"
+    node.refuse("groups thousands", *words, "cents >= 500")
+    query = urlencode({"link": LINK, "where": "cents >= 500"})
+    assert b"groups thousands" in node.request("PUT", f"/v1/inputs/sightings/check?{query}", text.encode()).data
+    node.load(*words, "cents > 1")
+    assert customers(node) == [1]
+
+
 def test_an_id_has_one_spelling_or_is_refused(node: Loader) -> None:
     node.refuse("written as a float", node.write("a", "c,d\n1.0000000000,a\n"), "--link", LINK)
     fixed = pa.table({"c": [1], "d": pa.array([b"Xt5EWLLDS7FJjR1c"], pa.binary(16))})
@@ -158,6 +167,8 @@ def test_advice_is_one_word_for_a_shell_and_has_no_escapes(node: Loader) -> None
         assert b"\x1b" not in said + dry.stdout + dry.stderr
         [advice] = re.findall(f"`{option} (.*?)`", said.decode())
         assert subprocess.check_output(["bash", "-c", f"printf %s {advice}"], text=True) == word
+    node.write("a", lines({"account": f"{text}:7"}))
+    assert b"\x1b" not in node.run("load", "a", "--input", "flags").stderr
 
 
 def test_a_field_is_judged_on_whichever_line_it_first_appears(node: Loader) -> None:
@@ -274,6 +285,11 @@ def test_rows_that_are_used_up_are_an_error_and_replace_nothing(node: Loader) ->
         assert node.client.count_events(reader, events)["events"] == 1
         with pytest.raises(ValueError, match="used up"):
             node.client.send(reader, events=events)
+    half_read = iter([{"c": 3, "d": "a"}, "no event", {"c": 4, "d": "a"}])
+    with pytest.raises(tidewater.Refused, match="must be a dict"):
+        node.client.count_events(half_read, events)
+    with pytest.raises(ValueError, match="broke off"):
+        node.client.send(half_read, events=events)
     assert customers(node, "rings") == [1, 2]
 
 

@@ -132,6 +132,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [memory-over-an-hour](memory-over-an-hour.md) | Memory levelled off in both runs, and neither had a lasting refusal. |
 | [moving-a-connector-to-keys](moving-a-connector-to-keys.md) | A connector that has sent signed rows switches to keyed rows in place, and epochs say `loading` until the operator has taken a snapshot and cleared the old sums. |
 | [node-memory](node-memory.md) | Stop the allocator rounding up and hoarding, and give memory back only when it is needed. |
+| [overflow-checks](overflow-checks.md) | A release checks the arithmetic of all our own crates. The cost is too small for the scorecard to show. |
 | [producer-names](producer-names.md) | Ration names that are kept for good, and let a session's name carry its age so that it can be dropped. |
 | [quick-machines](quick-machines.md) | Among hundreds of small machines, give the workers to the 72 with the shortest round trips. |
 | [replica-size](replica-size.md) | Size a large cluster's replicas by their workers, leave the other nodes idle, and send less where packets are costly. |
@@ -188,6 +189,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [shipping-ghosts](shipping-ghosts.md) | Ghosts were built as a new crate and swapped in whole. Shards are cheap, but the top's one thread could not keep up, so a few middle forests now take most of its work. |
 | [stages-around-the-rings](stages-around-the-rings.md) | Changes go straight to the rings, and an optional stage corrects the sums of the pairs that are sighted or may not connect. |
 | [stages-on-ghosts](stages-on-ghosts.md) | The stages read only the accounts whose ring has changed, and look for the rest of a ring when an alert needs it. A load now reserves for its close, and a high cost for each byte holds only for the input that showed it. |
+| [wide-labels](wide-labels.md) | A label that does not fit in 32 bits is stored apart, so format 19 opens as it is, and nothing wraps. |
 | [working-ahead](working-ahead.md) | The stages guess what only the close can tell, and put it right afterwards. |
 
 ## Clients and operators
@@ -209,6 +211,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |
 | [typed-cells](typed-cells.md) | A comparison is made by value or refused, and a running feed skips a bad id where a load refuses it. |
 | [views-language](views-language.md) | The parser, binder and evaluator of views exist as a patch, and equal PostgreSQL. No table is stored yet, and nothing is within a user's reach. |
+| [what-load-remembers](what-load-remembers.md) | Where the same bytes can be old rows or new ones, `load` refuses them and names the word that lets it go on. |
 
 ## Measuring and testing
 

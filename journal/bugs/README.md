@@ -43,13 +43,13 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
 | [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
 | [kafka-counts-flattened-events-as-inserts](kafka-counts-flattened-events-as-inserts.md) | Flattened Debezium events counted as inserts |
-| [load-applies-a-small-extract-again](load-applies-a-small-extract-again.md) | `load` applied a small extract of a loaded file again |
 | [lossy-links-cost-a-needless-election-or-generation](lossy-links-cost-a-needless-election-or-generation.md) | Lossy links cost a needless election or generation |
 | [moving-the-owner-refused-input](moving-the-owner-refused-input.md) | Moving the chain's owner cost a full save, and input waited for it |
 | [node-cut-off-from-the-leader-serves-nothing](node-cut-off-from-the-leader-serves-nothing.md) | A node that was cut off from the leader alone served nothing |
 | [node-with-no-sound-detour-serves-nothing](node-with-no-sound-detour-serves-nothing.md) | A node with no sound detour to the leader serves nothing |
 | [old-disk-votes-while-leader-is-paused](old-disk-votes-while-leader-is-paused.md) | An old disk votes after 2 s, and an acknowledged batch is gone |
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
+| [one-shard-takes-a-growing-tree](one-shard-takes-a-growing-tree.md) | One shard takes much of a growing tree |
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
 | [replicas-were-restarted-in-turn-to-save](replicas-were-restarted-in-turn-to-save.md) | Replicas were restarted in turn to save, and none ever did |
 | [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
@@ -77,12 +77,18 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-conversion-ran-twice](a-conversion-ran-twice.md) | A conversion ran twice if a node came late to an upgrade |
+| [a-copied-keyed-source-forgot-its-era](a-copied-keyed-source-forgot-its-era.md) | A copy of a keyed source took loads that did nothing |
+| [a-debug-build-misread-a-releases-text-ids](a-debug-build-misread-a-releases-text-ids.md) | A debug build would have misread a release's text ids |
 | [a-dry-run-passed-what-load-refused](a-dry-run-passed-what-load-refused.md) | A dry run passed events that `load` refused |
 | [a-false-leap-lapsed-sightings-for-good](a-false-leap-lapsed-sightings-for-good.md) | A false leap of the clocks lapsed sightings for good |
+| [a-few-removals-killed-a-full-node](a-few-removals-killed-a-full-node.md) | A few removals killed a full node at every replay |
 | [a-first-load-of-many-merchants-outgrows-the-forecast](a-first-load-of-many-merchants-outgrows-the-forecast.md) | A first load of many merchants outgrew the memory forecast |
 | [a-forwarded-batch-got-503-for-want-of-room](a-forwarded-batch-got-503-for-want-of-room.md) | A forwarded batch got `503` for want of room |
 | [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
+| [a-keyed-folder-put-day-10-before-day-9](a-keyed-folder-put-day-10-before-day-9.md) | A keyed folder put `day=10` before `day=9` |
+| [a-keyed-load-from-another-folder-stayed-loading](a-keyed-load-from-another-folder-stayed-loading.md) | A keyed load that was repeated from another folder left its mark |
+| [a-keyed-load-ignored-its-folders](a-keyed-load-ignored-its-folders.md) | A keyed load ignored a folder named `until` |
 | [a-lapsed-key-passed-for-a-deletion](a-lapsed-key-passed-for-a-deletion.md) | A keyed link that had lapsed early could not be sent again after `set-time-back` |
 | [a-large-sum-cannot-be-loaded-back](a-large-sum-cannot-be-loaded-back.md) | An export with a sum of over a million cannot be loaded back |
 | [a-late-request-undid-set-replicas](a-late-request-undid-set-replicas.md) | A paused node undid a later `set-replicas` |
@@ -92,6 +98,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-long-list-of-ignored-accounts-was-refused](a-long-list-of-ignored-accounts-was-refused.md) | A list of 300 ignored accounts was refused for good |
 | [a-long-recovery-left-survivors-idle](a-long-recovery-left-survivors-idle.md) | A long recovery left a third of the survivors idle |
 | [a-misspelt-field-of-json-events-lost-links](a-misspelt-field-of-json-events-lost-links.md) | A misspelt field of JSON events lost links |
+| [a-panic-in-the-forecast-ended-the-node](a-panic-in-the-forecast-ended-the-node.md) | A panic in a job's forecast ended the node |
 | [a-passed-snapshot-removed-nothing-in-silence](a-passed-snapshot-removed-nothing-in-silence.md) | A snapshot that a change had passed removed nothing, in silence |
 | [a-payer-could-stop-the-feed](a-payer-could-stop-the-feed.md) | A payer could stop the connector |
 | [a-pending-case-hid-the-cleared-ones](a-pending-case-hid-the-cleared-ones.md) | One `pending` case made `load` flag the cleared accounts |
@@ -99,6 +106,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-probe-was-left-behind](a-probe-was-left-behind.md) | A probe was withdrawn twice, and another never |
 | [a-quote-in-a-header-drops-the-rows](a-quote-in-a-header-drops-the-rows.md) | A quote inside a name of a CSV header dropped the rows of an acknowledged batch |
 | [a-reelected-leader-knew-of-no-holds](a-reelected-leader-knew-of-no-holds.md) | A leader that restarted and led again knew of no holds |
+| [a-refused-keyed-load-took-an-era](a-refused-keyed-load-took-an-era.md) | A refused `load --key` barred versions from its source |
 | [a-released-load-of-flags-was-applied-again](a-released-load-of-flags-was-applied-again.md) | A file of flags that the last release had loaded was applied again |
 | [a-renamed-copy-of-a-backup-lost-its-ancestor](a-renamed-copy-of-a-backup-lost-its-ancestor.md) | After a restore from a renamed copy, `load` did not find its place |
 | [a-repeat-of-flattened-events-showed-old-rows](a-repeat-of-flattened-events-showed-old-rows.md) | A repeat of flattened events showed old rows |
@@ -130,6 +138,8 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [adding-nodes-deletes-the-last-readable-copy](adding-nodes-deletes-the-last-readable-copy.md) | Adding nodes deleted the last readable copy |
 | [alerts-stop-silently-in-a-rolling-upgrade](alerts-stop-silently-in-a-rolling-upgrade.md) | The stream of alerts goes silent in a rolling upgrade |
 | [an-expired-event-stopped-the-connector](an-expired-event-stopped-the-connector.md) | An expired event stopped the connector within a statement |
+| [an-export-of-links-killed-its-node](an-export-of-links-killed-its-node.md) | One export of links took a node past its memory |
+| [an-export-of-past-sightings-never-ended](an-export-of-past-sightings-never-ended.md) | An export of past sightings read the history 128 times |
 | [an-object-passed-for-a-null](an-object-passed-for-a-null.md) | An object in the wrong place passed for a null |
 | [an-old-build-took-over-above-a-new-checkpoint](an-old-build-took-over-above-a-new-checkpoint.md) | An old build took over again above a checkpoint that it could not read |
 | [an-ordinary-row-passed-for-a-second-header](an-ordinary-row-passed-for-a-second-header.md) | An ordinary row passed for a second header |
@@ -219,6 +229,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [differing-digests-contradict-an-announcement](differing-digests-contradict-an-announcement.md) | After two digests differ, the cluster contradicts itself |
 | [digests-tell-a-sender-of-rings](digests-tell-a-sender-of-rings.md) | A sender learns rings from the digests |
 | [documented-alert-loop-stops-at-a-giant-ring](documented-alert-loop-stops-at-a-giant-ring.md) | The manual's loop for alerts stops at a giant ring |
+| [each-flagged-giant-cost-a-pass-over-its-shard](each-flagged-giant-cost-a-pass-over-its-shard.md) | Each flagged giant that lost an account cost a pass over its shard |
 | [each-leader-restarted-the-epoch-timer](each-leader-restarted-the-epoch-timer.md) | Each new leader started the epoch timer again |
 | [each-leader-waits-for-a-checkpoint-that-cannot-fit](each-leader-waits-for-a-checkpoint-that-cannot-fit.md) | Each leader in turn waits for a checkpoint that cannot fit |
 | [each-output-spends-all-of-keep-bytes](each-output-spends-all-of-keep-bytes.md) | Each output spends all of `keep_bytes` |
@@ -228,6 +239,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [empty-pinned-batches-starve-the-open-epoch](empty-pinned-batches-starve-the-open-epoch.md) | Empty batches that are pinned ahead starve the open epoch |
 | [epoch-never-ends-after-one-large-step](epoch-never-ends-after-one-large-step.md) | An epoch never ended after one large step |
 | [epoch-rows-did-nothing-under-the-default-timer](epoch-rows-did-nothing-under-the-default-timer.md) | `load --epoch-rows` did nothing under the default timer |
+| [epochs-waited-for-the-cold-file](epochs-waited-for-the-cold-file.md) | Epochs waited for reads of the cold file |
 | [every-node-was-charged-for-all-sightings](every-node-was-charged-for-all-sightings.md) | Every node was charged for the whole cluster's awaited sightings |
 | [every-pod-can-read-every-key](every-pod-can-read-every-key.md) | On Kubernetes, every pod could read every node's key |
 | [evidence-hides-an-unfinished-load](evidence-hides-an-unfinished-load.md) | Evidence hides an unfinished load |
@@ -273,6 +285,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [hung-saver-stops-input-each-time-it-is-taken-back](hung-saver-stops-input-each-time-it-is-taken-back.md) | A member whose saves hang stopped input each time that it was taken back |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
 | [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
+| [ignoring-a-busy-account-took-quadratic-time](ignoring-a-busy-account-took-quadratic-time.md) | Ignoring a busy account took quadratic time |
 | [ignoring-all-columns-dropped-op-and-until](ignoring-all-columns-dropped-op-and-until.md) | `--ignore '*'` turned keyed deletes into links |
 | [incremental-snapshot-doubled-rows](incremental-snapshot-doubled-rows.md) | An incremental snapshot doubled every row |
 | [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
@@ -356,6 +369,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [keyed-loads-could-leave-or-remove-links](keyed-loads-could-leave-or-remove-links.md) | A keyed load could leave an old link, or remove a whole source |
 | [keyed-loads-that-began-together-chose-one-era](keyed-loads-that-began-together-chose-one-era.md) | Keyed loads that began together chose one era |
 | [kill-during-the-first-start-raises-an-alarm](kill-during-the-first-start-raises-an-alarm.md) | A kill during a node's very first start raised an alarm about a quarantined copy |
+| [labels-wrapped-on-a-crowded-shard](labels-wrapped-on-a-crowded-shard.md) | Labels wrapped on a crowded shard, and wrong rings were announced |
 | [lapse-of-one-hub-is-reserved-on-one-worker](lapse-of-one-hub-is-reserved-on-one-worker.md) | The lapse of one flagged device's sightings is mostly unreserved |
 | [lapsed-text-ids-filled-the-memory](lapsed-text-ids-filled-the-memory.md) | Lapsed text ids filled the memory, with no sighting in force |
 | [large-batches-kill-the-nodes-at-every-replay](large-batches-kill-the-nodes-at-every-replay.md) | Three large batches, sent at once, kill the nodes for memory at every replay |
@@ -381,6 +395,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-adds-links-marked-with-a-minus](load-adds-links-marked-with-a-minus.md) | `load` added links that a column marked with `-` |
 | [load-advises-an-end-line-that-is-a-row](load-advises-an-end-line-that-is-a-row.md) | `load` advises a line `end` where that is a row |
 | [load-applies-a-cumulative-export-again](load-applies-a-cumulative-export-again.md) | `load` applied a cumulative export of repeated pairs again |
+| [load-applies-a-small-extract-again](load-applies-a-small-extract-again.md) | `load` applied a small extract of a loaded file again |
 | [load-applies-a-sorted-copy-again](load-applies-a-sorted-copy-again.md) | `load` applied a re-sorted, edited or respelled copy of a file again |
 | [load-applies-a-table-over-its-sample](load-applies-a-table-over-its-sample.md) | `load` applied a whole table on top of its trial sample |
 | [load-closes-another-producers-epoch](load-closes-another-producers-epoch.md) | `load` closed an epoch that a `replay` was still filling |
@@ -390,15 +405,21 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-flags-a-partition-of-innocents](load-flags-a-partition-of-innocents.md) | `load` flagged the accounts in a folder `is_fraud=0` |
 | [load-ignores-page-checksums](load-ignores-page-checksums.md) | `load` ignored Parquet's page checksums |
 | [load-keeps-a-cleared-flag](load-keeps-a-cleared-flag.md) | A history of flags kept cleared accounts flagged |
+| [load-lost-the-order-of-pair-changes](load-lost-the-order-of-pair-changes.md) | `load` kept the links that a log of `pair_changes` unlinked |
 | [load-misjudged-escaped-folders](load-misjudged-escaped-folders.md) | `load` misjudged escaped folders, and refused the first hour |
 | [load-misplaced-slices-after-a-salvage](load-misplaced-slices-after-a-salvage.md) | `load` misplaced its slices after a salvage |
 | [load-misses-other-producers](load-misses-other-producers.md) | `load` still closed another producer's epoch, in three ways |
 | [load-names-an-epoch-without-its-rows](load-names-an-epoch-without-its-rows.md) | A repeated `load` named an epoch that had none of its rows |
 | [load-never-closes-a-refused-epoch](load-never-closes-a-refused-epoch.md) | `load` waited for ever for a close that only it would make |
 | [load-on-many-machines-is-not-saved](load-on-many-machines-is-not-saved.md) | A load on many machines is too small to be saved |
+| [load-read-a-bucket-by-other-rules](load-read-a-bucket-by-other-rules.md) | `load` read a folder in S3 by other rules than on a disk |
+| [load-read-uncommitted-parts](load-read-uncommitted-parts.md) | `load` read the uncommitted parts of a Databricks folder |
 | [load-reads-a-lake-tables-retired-files](load-reads-a-lake-tables-retired-files.md) | `load` read a Delta table's retired files |
 | [load-reads-one-of-joined-tables](load-reads-one-of-joined-tables.md) | `load` read only the first of several joined Arrow or Parquet files |
+| [load-refused-a-folder-of-35000-files](load-refused-a-folder-of-35000-files.md) | `load` refused a folder of 35,000 files, and left their bookmarks |
 | [load-refuses-an-id-with-a-byte-order-mark](load-refuses-an-id-with-a-byte-order-mark.md) | `load` refused an id that begins with U+FEFF |
+| [load-skipped-a-second-unlink](load-skipped-a-second-unlink.md) | `load` skipped the second unlink of a pair, and called the epoch final |
+| [load-skipped-new-events-of-a-pair](load-skipped-new-events-of-a-pair.md) | `load` skipped new events that gave the same sightings as old ones |
 | [load-skips-a-later-partition](load-skips-a-later-partition.md) | `load` skipped a partition whose rows an earlier one had |
 | [load-skips-another-file-with-the-same-pairs](load-skips-another-file-with-the-same-pairs.md) | `load` skipped a file whose wanted columns equalled another's |
 | [load-skips-older-limits](load-skips-older-limits.md) | Loading older limits again did nothing, with exit 0 |
@@ -456,6 +477,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-late-mount-ended-the-archive](one-late-mount-ended-the-archive.md) | One node with a late mount ended the archive |
 | [one-look-up-of-a-hub-stalls-every-epoch](one-look-up-of-a-hub-stalls-every-epoch.md) | One look-up of an account's links stops every announcement, if the ids of its far ends were chosen |
 | [one-node-on-a-timer-closes-manual-epochs](one-node-on-a-timer-closes-manual-epochs.md) | One node on a timer closes a manual cluster's epochs |
+| [one-node-out-of-memory-halted-the-cluster](one-node-out-of-memory-halted-the-cluster.md) | One node with too little memory halted the whole cluster |
 | [one-node-without-the-store-failed-every-backup](one-node-without-the-store-failed-every-backup.md) | One node that could not reach the store failed every backup |
 | [one-node-without-the-store-stopped-backups](one-node-without-the-store-stopped-backups.md) | One node that could not use the store stopped backups |
 | [one-slow-clock-backdated-a-close](one-slow-clock-backdated-a-close.md) | One slow clock backdated a close after an election |

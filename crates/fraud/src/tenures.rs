@@ -14,7 +14,8 @@ pub const FOR_NOW: Epoch = Epoch(u64::MAX);
 /// Beside a page's number, the values from this one up stand for that, and each says a [`Start`]. At 100 epochs a
 /// second, it would be reached in 21 years.
 const PACKED_FOR_NOW: u64 = (1 << (64 - PAGE_BITS)) - 2 * STARTS_TOLD_APART;
-const STARTS_TOLD_APART: u64 = if cfg!(debug_assertions) { 8 } else { 1 << 16 };
+/// It is part of what is stored.
+const STARTS_TOLD_APART: u64 = 1 << 16;
 /// What an id takes in the table, with its part of the index.
 const RESIDENT_BYTES: usize = 32;
 
@@ -265,6 +266,13 @@ mod tests {
         assert!(model.iter().all(|(&code, it)| *tenures.text(code).unwrap().read() == it.0));
         assert_eq!((tenures.paged.len(), tenures.whole.len()), (model.len(), 0));
         assert!(tenures.texts.pages() <= model.len() / 2, "a page has at least two of its four");
+    }
+
+    #[test]
+    fn a_tenure_that_a_release_has_saved_reads_the_same_in_every_build() {
+        let saved = Paged { check: 0, last_and_page: 0xF_FFFE_00C9 << PAGE_BITS | 7 };
+        assert_eq!((saved.last(), saved.page()), (FOR_NOW, 7));
+        assert!(Found::Paged(saved).place_in(Epoch(100)) == Some(Place::Second));
     }
 
     #[test]

@@ -7,13 +7,15 @@ use smallvec::SmallVec;
 use super::{COUNTED, Derived, Shard, Witness};
 use crate::fetch::GROUP;
 use crate::graph::Vertex;
-use crate::ids::{Home, Label, Slot};
+use crate::ids::{Home, Label, Port, Slot};
 use crate::message::{Message, Row};
 use crate::route;
 use crate::top::{FromTop, ToTop};
 
 /// An account with so many times [`Limits::hub`] links is a hub even if its neighbours are all at its home.
 const HUB_AMONG_NEIGHBOURS: u32 = 16;
+/// On an overfull shard, so is one with that divided by so many.
+const HUB_OF_THE_OVERFULL: u32 = 16;
 
 impl Shard<'_> {
     /// Applies rows whose key has its home here.
@@ -90,7 +92,10 @@ impl Shard<'_> {
         counts.came += u64::from(!is_move && old <= 0 && new > 0);
         counts.went += u64::from(!is_move && old > 0 && new <= 0);
         changed.resize(changed.len().max(a.max(b) as usize / COUNTED + 1), 0);
-        [a, b].into_iter().for_each(|it| changed[it as usize / COUNTED] += 1);
+        for page in [a, b].map(|it| it as usize / COUNTED) {
+            // A job with no stage never takes them.
+            changed[page] = changed[page].saturating_add(1);
+        }
         if new == 0 {
             [a, b].into_iter().for_each(|it| slots.note_if_unused(&self.forest, it));
         }
@@ -101,7 +106,7 @@ impl Shard<'_> {
     }
 
     /// Hears of the labels of ghosts whose home is here: each account, with the old label and the new port.
-    pub fn hear_from_ghosts(&mut self, news: &[(u64, Label, u32)], witness: &mut impl Witness) {
+    pub fn hear_from_ghosts(&mut self, news: &[(u64, Label, Port)], witness: &mut impl Witness) {
         for group in news.chunks(GROUP) {
             let found = self.find_or_make(group.iter().map(|it| it.0), witness);
             let Derived { slots, sharing, .. } = &mut *self.derived;
@@ -139,7 +144,7 @@ impl Shard<'_> {
     fn consider_hub(&mut self, slot: Slot, witness: &mut impl Witness, out: &mut Vec<Message>) {
         let (graph, least) = (self.forest.graph(), self.saved.limits.hub);
         let (vertex, degree) = (graph.at(slot), graph.at(slot).degree());
-        if degree < least
+        if degree < if self.is_overfull { least / HUB_OF_THE_OVERFULL } else { least }
             || !degree.is_power_of_two()
             || vertex.home().is_some()
             || vertex.is(Vertex::HUB)
@@ -148,7 +153,10 @@ impl Shard<'_> {
         }
         let ghosts = graph.neighbours(slot).map(|it| graph.at(it)).filter(|it| it.home().is_some());
         let others = ghosts.filter(|it| self.hubs.home(it.id).is_none()).count() as u64;
-        if degree / HUB_AMONG_NEIGHBOURS >= least || 4 * others >= 3 * u64::from(least) {
+        if self.is_overfull
+            || degree / HUB_AMONG_NEIGHBOURS >= least
+            || 4 * others >= 3 * u64::from(least)
+        {
             let account = vertex.id;
             self.announce_hub(account, Some(self.saved.me), out);
             self.become_hub(account, witness, out);
@@ -205,6 +213,6 @@ impl Shard<'_> {
     }
 
     pub fn hear_from_middle(&mut self, middle: Home, news: &[FromTop], witness: &mut impl Witness) {
-        self.verdicts.hear(news, (middle, self.saved.workers), witness);
+        self.verdicts.hear(news, (middle, self.saved.me), witness);
     }
 }

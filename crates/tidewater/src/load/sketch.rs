@@ -112,6 +112,16 @@ impl Sketch {
         self.may_hold(other) && self.is_most_of_one(other, other.known_to(self).count())
     }
 
+    /// Whether it has each row that is stored of `other`.
+    pub fn has_sample_of(&self, other: &Self) -> bool {
+        other.sampled().all(|it| self.counts.contains_key(&it) || self.found.contains(&it))
+    }
+
+    /// The hashes that are stored.
+    pub fn sampled(&self) -> impl Iterator<Item = u64> {
+        self.hashes().take(STORED)
+    }
+
     /// Whether nothing shows that `other` has a row more often than this has.
     pub fn may_hold(&self, other: &Self) -> bool {
         other.known_to(self).all(|(hash, count)| self.counts.get(hash) >= Some(count))
@@ -164,7 +174,7 @@ impl Sketch {
 
     pub fn to_text_without_counts(&self) -> String {
         let bytes = |hash: u64| hash.to_le_bytes().into_iter().take(HASH_BYTES);
-        URL_SAFE_NO_PAD.encode(Vec::from_iter(self.hashes().take(STORED).flat_map(bytes)))
+        URL_SAFE_NO_PAD.encode(Vec::from_iter(self.sampled().flat_map(bytes)))
     }
 
     pub fn parse_without_counts(text: &str) -> Option<Self> {
