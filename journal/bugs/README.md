@@ -40,6 +40,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [checkups-took-more-than-their-share](checkups-took-more-than-their-share.md) | Checkups took more than their share of a slow link |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
+| [debezium-skips-a-truncation](debezium-skips-a-truncation.md) | A truncation that Debezium skips leaves every link |
 | [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
 | [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
 | [kafka-counts-flattened-events-as-inserts](kafka-counts-flattened-events-as-inserts.md) | Flattened Debezium events counted as inserts |
@@ -83,6 +84,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-false-leap-lapsed-sightings-for-good](a-false-leap-lapsed-sightings-for-good.md) | A false leap of the clocks lapsed sightings for good |
 | [a-few-removals-killed-a-full-node](a-few-removals-killed-a-full-node.md) | A few removals killed a full node at every replay |
 | [a-first-load-of-many-merchants-outgrows-the-forecast](a-first-load-of-many-merchants-outgrows-the-forecast.md) | A first load of many merchants outgrew the memory forecast |
+| [a-first-start-that-stopped-bound-the-connector](a-first-start-that-stopped-bound-the-connector.md) | A first start that applied nothing stopped the connector for good |
 | [a-forwarded-batch-got-503-for-want-of-room](a-forwarded-batch-got-503-for-want-of-room.md) | A forwarded batch got `503` for want of room |
 | [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
@@ -220,7 +222,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [debezium-repeats-won-after-a-snapshot-or-beside-another-database](debezium-repeats-won-after-a-snapshot-or-beside-another-database.md) | Repeats won after a blocking snapshot, or beside another database |
 | [debezium-retried-snapshot-row-undid-a-flag](debezium-retried-snapshot-row-undid-a-flag.md) | A snapshot's row that was sent twice undid a flag |
 | [debezium-rows-had-no-identity](debezium-rows-had-no-identity.md) | Debezium's rows had no identity in the cluster |
-| [debezium-skips-a-truncation](debezium-skips-a-truncation.md) | A truncation that Debezium skips leaves every link |
 | [debezium-sound-events-stop-the-connector](debezium-sound-events-stop-the-connector.md) | Three kinds of sound Debezium events stopped the connector |
 | [default-load-makes-a-recovery-late](default-load-makes-a-recovery-late.md) | A failure during a default `load` makes the recovery late |
 | [deleted-rows-are-applied](deleted-rows-are-applied.md) | Rows that were marked as deleted were applied |
@@ -652,6 +653,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [start-at-took-a-local-time-for-utc](start-at-took-a-local-time-for-utc.md) | `--start-at` took a local time for UTC |
 | [start-at-was-dropped-for-a-topic-of-also](start-at-was-dropped-for-a-topic-of-also.md) | `--start-at` was dropped for a topic of `--also` |
 | [state-outgrows-the-disks-unannounced](state-outgrows-the-disks-unannounced.md) | A state that grows faster than its input outgrows the disks, with no warning |
+| [status-advised-ending-a-move-to-keys](status-advised-ending-a-move-to-keys.md) | `status` advised ending a move to keys |
 | [status-is-refused-while-proposals-pile-up](status-is-refused-while-proposals-pile-up.md) | `status` gets `503` while 4,096 requests wait for the log |
 | [status-is-silent-about-a-full-disk](status-is-silent-about-a-full-disk.md) | `status` is silent about a node with a full disk |
 | [status-named-epochs-that-could-not-be-restored](status-named-epochs-that-could-not-be-restored.md) | `status` named epochs that could not be restored |
