@@ -21,6 +21,8 @@ class Event(NamedTuple):
     pair: Pair | None
     op: str
     snapshot: str
+    # Where it was logged. A snapshot's row has no such place.
+    place: tuple[str, int] | None
 
 
 def look(site: Site) -> tuple[int, set[Pair]]:
@@ -44,8 +46,9 @@ class Record:
         for value, partition, offset, key in sorted(found, key=lambda it: it[0]["ts_ns"]):
             source, after, op = value["source"], value["after"], value["op"]
             pair = after and (after["payer"], after["payee"])
+            place = None if op == "r" else (source.get("file", ""), source.get("pos") or source["lsn"])
             event = Event(
-                value["ts_ns"], partition, offset, key and bare(key)["id"], pair, op, source["snapshot"] or ""
+                value["ts_ns"], partition, offset, key and bare(key)["id"], pair, op, source["snapshot"] or "", place
             )
             name = (*map(source.get, PLACE), op, event.key, pair)
             if op == "r" or name not in seen:
@@ -56,14 +59,17 @@ class Record:
 
     def at(self, offsets: list[int]) -> tuple[set[Pair], set[Pair]]:
         """The links that an epoch with these `offsets` must have, and those that it may."""
-        rows, began, floor = dict[int | None, Event](), 0, 0
+        rows, began, floor, cut = dict[int | None, Event](), 0, 0, ("", 0)
         for event in self.events:
             began = event.read_at if event.snapshot.startswith("first") else began
             if event.offset >= offsets[event.partition]:
                 continue
-            if event.op == "t":
-                rows.clear()
-            rows[event.key] = event
+            # A crash can lose what a slow partition was owed. That then first comes after a later truncation.
+            if event.op == "t" and event.place:
+                cut = max(cut, event.place)
+                rows = {key: it for key, it in rows.items() if it.place and it.place > event.place}
+            elif not event.place or event.place > cut:
+                rows[event.key] = event
             floor = began if event.snapshot.startswith("last") else floor
         held = [(it.pair, it.read_at) for it in rows.values() if it.pair]
         # A snapshot's threads may read some rows before the one that is marked as its first.

@@ -62,6 +62,13 @@ visible.
 old row had another value. Without a schema, a column's default is such a value, so three of ten storms stopped at sound
 events. The connector now asks whether any row has had such a key, and whether those values differ between deletes.
 
+On an overloaded machine, with `LogAppendTime`, Debezium's producer let partitions drift ten seconds apart. In one storm
+later changes and then a blocking snapshot passed a truncation, and the connector stopped. It is right to, since the
+snapshot's rows and the late rows from before the truncation are then mixed. To go on it would have to keep the old
+ruler, for changes that were read before the snapshot. That was not built. Working it out showed that a snapshot's row
+which a truncation had passed was still linked, and that is mended. In another storm the checker itself was wrong: it
+put a truncation in the order in which changes first came, and after a crash that is not the log's.
+
 A live storm takes two minutes, four servers and a download, and so is not in CI. `test_kafka_storms.py` writes some
 keys' records of three storms again.
 

@@ -173,7 +173,10 @@ impl Table {
             let is_before = match &change.origin {
                 Origin::Log(stamp) => truncation.is_after(&Point::of(stamp, change.read_at_ns)),
                 Origin::Incremental => change.read_at_ns < truncation.read_at,
-                Origin::Snapshot(_) | Origin::Unplaced => false,
+                Origin::Snapshot(row) => {
+                    change.read_at_ns < truncation.read_at && row.began.time <= truncation.time
+                }
+                Origin::Unplaced => false,
             };
             is_before && !stream.has_passed(partition, truncation)
         })

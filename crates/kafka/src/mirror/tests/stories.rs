@@ -398,3 +398,13 @@ fn a_snapshot_is_in_doubt_if_another_server_then_repeats_what_it_may_lack() {
         assert_eq!(cluster.doubts, doubts);
     }
 }
+
+#[test]
+fn a_truncation_takes_the_rows_of_a_snapshot_that_it_has_passed() {
+    let mut cluster = Cluster::new();
+    cluster.take(0, 0, &event("r", 1, &postgres(5, 5, "first"), 5));
+    cluster.take(0, 0, &event("t", 0, &postgres(9, 9, ""), 9));
+    cluster.take(1, 1, &event("r", 2, &postgres(5, 5, "last"), 6));
+    cluster.take(1, 4, &event("c", 3, &postgres(10, 10, ""), 10));
+    assert_eq!(cluster.accounts(), [3]);
+}
