@@ -8,7 +8,7 @@ from backup_sites import Site
 from broker import Topic
 from cluster import eventually
 from connector import Tally
-from test_kafka_keyed import after_writing, event, link
+from test_kafka_keyed import after_a_snapshot, after_writing, event, link
 from test_kafka_unlinks import sums
 
 Sites = Callable[..., Site]
@@ -87,3 +87,11 @@ def test_known_bug_a_snapshot_of_a_standby_that_is_behind_leaves_its_older_rows(
     topic.write([read_at(70, event("c", 70, 3, link(3)))], partition=0)
     eventually(lambda: tally.count() and 3 in sums(site))
     check(set(sums(site)), right={2, 3}, known={1, 3})
+
+
+def test_known_bug_a_snapshot_removes_a_row_whose_commit_waits_for_a_standby(sites: Sites, topic: Topic) -> None:
+    tally = Tally(site := sites(nodes=1))
+    topic.connect(site, "--debezium-set-up")
+    # The insert is in the log, and not yet visible.
+    after_writing(topic, tally, event("c", 10, 1, link(1)))
+    check(set(after_a_snapshot(topic, tally, event("r", 20, 2, link(2), snapshot="last"))), right={1, 2}, known={2})

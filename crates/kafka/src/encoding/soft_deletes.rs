@@ -25,7 +25,8 @@ pub fn is_deleted(row: &Object, read_at: i64, reader: &RowReader) -> Result<bool
     let time = columns.types.time_named(name, json).filter(|_| dialect.is_typed());
     if value.is_some() {
         let is_equal = row.text(name)?.as_deref() == value
-            || time.as_deref() == value
+            || dialect.is_typed()
+                && is_same_time(time.as_deref().unwrap_or(json.trim_matches('"')), value)
             || dialect.is_typed() && Some(json) == value;
         return Ok(is_equal != unless.is_some());
     }
@@ -41,6 +42,12 @@ pub fn is_deleted(row: &Object, read_at: i64, reader: &RowReader) -> Result<bool
         "its `{name}` is `{text}`, which may be a time of deletion, or may stand for none (give --soft-deletes '{name}!=VALUE', with the value that live rows have, which may be `null`)"
     );
     Ok(is_deleted)
+}
+
+/// MySQL's snapshot and its log spell a time differently.
+fn is_same_time(text: &str, other: Option<&str>) -> bool {
+    let time = |it| DateTime::parse_from_rfc3339(it).ok();
+    Some(text) == other || time(text).is_some_and(|it| other.and_then(time) == Some(it))
 }
 
 /// Tables write "never" as any time that is far off. In no unit is the number for such a time that of a recent one.

@@ -148,6 +148,11 @@ impl Mark {
             }
             Some(it) if !is_first && step >= it.last => it,
             Some(_) => Run::default(),
+            // The transaction may be going on, however like its start this is.
+            None if is_first && !is_over && step > run.last && stamp.is_in_file_of(run.last.0) => {
+                self.of = Some(Transaction(id, Run::default(), first, last));
+                return new;
+            }
             None if is_first || is_over => Run::default(),
             None if stamp.steps == Steps::OfOneServer
                 && (step < run.first || !stamp.is_in_file_of(run.last.0)) =>

@@ -10,6 +10,7 @@ use super::ruler::Point;
 use super::stream::Stream;
 use crate::encoding::{Change, Does, Filler, KeyForm, Origin, Reading};
 use crate::record::Found;
+use crate::timings::CLOCKS_DIFFER_BY;
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -171,10 +172,17 @@ impl Table {
     fn is_truncated(&self, partition: usize, change: &Change, stream: &mut Stream) -> bool {
         self.truncations.last().is_some_and(|truncation| {
             let is_before = match &change.origin {
-                Origin::Log(stamp) => truncation.is_after(&Point::of(stamp, change.read_at_ns)),
+                Origin::Log(stamp) => {
+                    let at = Point::of(stamp, change.read_at_ns);
+                    truncation.is_after(&at)
+                        && (at.log != truncation.log || at.place < truncation.place)
+                }
                 Origin::Incremental => change.read_at_ns < truncation.read_at,
                 Origin::Snapshot(row) => {
-                    change.read_at_ns < truncation.read_at && row.began.time <= truncation.time
+                    // MySQL may give the whole second in which the statement began.
+                    let latest =
+                        truncation.time.saturating_add(CLOCKS_DIFFER_BY.as_millis() as i64);
+                    change.read_at_ns < truncation.read_at && row.began.time <= latest
                 }
                 Origin::Unplaced => false,
             };

@@ -212,7 +212,7 @@ impl Versions {
     /// Where the last truncation lay in its log, if that is still known.
     pub fn truncation(&self) -> Option<Point> {
         let (era, place) = self.place_of(self.truncation.0)?;
-        Some(Point { log: era.log, commit: Position(0), place, time: era.reach.1, read_at: 0 })
+        Some(Point { log: era.log, commit: place, place, time: era.reach.1, read_at: 0 })
     }
 
     fn place_of(&self, position: Position) -> Option<(&Era, Position)> {

@@ -164,6 +164,10 @@ fn a_mark_of_deletion_is_read_by_its_type_and_a_far_time_is_never_guessed() {
         assert_eq!(linked("valid_to", None, value), None);
     }
     assert_eq!(linked(&format!("valid_to!={never}"), None, never.into()), Some(true));
+    assert_eq!(
+        linked("valid_to!=2038-01-19T00:00:00Z", None, "2038-01-19T00:00:00.000Z".into()),
+        Some(true)
+    );
     assert_eq!(linked("valid_to!=null", None, Value::Null), Some(true));
     assert_eq!(linked("valid_to!=null", None, then.into()), Some(false));
 }

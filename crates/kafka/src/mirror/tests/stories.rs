@@ -247,7 +247,7 @@ fn at(file: u64, pos: u64) -> Value {
 
 #[test]
 fn a_transaction_that_another_server_repeats_shows_no_old_row() {
-    for (file, first) in [(1, 10), (1, 500), (1, 101), (2, 100)] {
+    for (file, first) in [(1, 10), (1, 101), (2, 100)] {
         let mut cluster = Cluster::new();
         let changes = [("c", 1), ("u", 2), ("d", 0), ("c", 3)];
         for (step, (op, to)) in (0..3).zip(changes) {
@@ -407,4 +407,20 @@ fn a_truncation_takes_the_rows_of_a_snapshot_that_it_has_passed() {
     cluster.take(1, 1, &event("r", 2, &postgres(5, 5, "last"), 6));
     cluster.take(1, 4, &event("c", 3, &postgres(10, 10, ""), 10));
     assert_eq!(cluster.accounts(), [3]);
+}
+
+#[test]
+fn a_transaction_may_make_its_first_change_again_after_a_pause() {
+    let changes = [(Some(1), 7, 1, 1), (Some(2), 7, 2, 1), (Some(1), 7, 3, 9000)];
+    assert_eq!(under_gtids(&changes), [Some(1), Some(2), Some(1)]);
+}
+
+#[test]
+fn a_change_from_before_the_truncation_of_format_6_stays_out() {
+    let mut cluster = Cluster::of_format_6();
+    cluster.take(0, 0, &event("t", 0, &postgres(5, 5, ""), 5));
+    cluster.mirror = cluster.mirror.clone().renewed();
+    cluster.take(1, 1, &event("c", 1, &postgres(4, 4, ""), 9000));
+    cluster.take(1, 4, &event("c", 2, &postgres(6, 6, ""), 9001));
+    assert_eq!(cluster.accounts(), [2]);
 }
