@@ -73,6 +73,7 @@ A live storm takes two minutes, four servers and a download, and so is not in CI
 keys' records of three storms again.
 
 Reading the rule again showed one more doubt. A snapshot of a replica that is behind the topic puts older rows back, and
-the changes that would mend them are repeats. With MySQL, the other server's offsets show that, and the connector stops.
-A PostgreSQL standby has its primary's places, so there it looks just like a repeated signal. Release 0.6 kept the older
-rows in both.
+the changes that would mend them are repeats. An independent test showed it with two MySQL servers. Now a MySQL snapshot
+that lies before a mark in the files clears the marks. If it does not, the other server's offsets show the repeats, and
+the connector stops. A PostgreSQL standby has its primary's places, so there it looks just like a repeated signal.
+Release 0.6 kept the older rows in both.

@@ -16,8 +16,9 @@ good.
 **Second fix.** That left a partition's latest transaction if it came again from another server, or from its middle. The
 connector now keeps the count and a hash of that transaction's changes. If its first change comes again after a pause,
 as many are left out, and the hash must then agree. To apply the same changes twice in a row is the same as once, so
-this is right even if the transaction did make them twice. From its middle, one server's offsets tell. Another server's stop the connector. But whatever lies later in a file with the same number counts as new, even the first change. The rows then end right, but an old one can
-show meanwhile.
+this is right even if the transaction did make them twice. From its middle, one server's offsets tell. Another server's
+stop the connector. But whatever lies later in a file with the same number counts as new, even the first change. The
+rows then end right, but an old one can show meanwhile.
 
 **Tests.** `a_repeat_under_one_gtid_shows_no_part_of_its_transaction_again`,
 `a_transaction_that_another_server_repeats_shows_no_old_row`,

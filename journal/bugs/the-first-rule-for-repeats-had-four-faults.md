@@ -11,4 +11,7 @@
 | Repeats after an upgrade brought back truncated rows. | The truncation of format 6 had no commit. | Its place stands for that. |
 | `--soft-deletes FIELD!=TIME` dropped new rows of MySQL. | The snapshot and the log spell a time differently. | Times are compared as instants. |
 
-**Tests.** `a_truncation_takes_the_rows_of_a_snapshot_that_it_has_passed`, `a_transaction_may_make_its_first_change_again_after_a_pause`, `a_change_from_before_the_truncation_of_format_6_stays_out`, `a_mark_of_deletion_is_read_by_its_type_and_a_far_time_is_never_guessed`.
+**Tests.** `a_truncation_takes_the_rows_of_a_snapshot_that_it_has_passed`,
+`a_transaction_may_make_its_first_change_again_after_a_pause`,
+`a_change_from_before_the_truncation_of_format_6_stays_out`,
+`a_mark_of_deletion_is_read_by_its_type_and_a_far_time_is_never_guessed`.

@@ -67,6 +67,14 @@ impl Marks {
         self.0.iter().map(|it| it.at)
     }
 
+    /// When Debezium read the last change, and where that lay if it was in MySQL's files.
+    pub fn last_in_files(&self) -> Option<(i64, Position)> {
+        let Mark { at, of, .. } = self.0.last()?;
+        // Only a change with a GTID has a step.
+        let step = of.as_ref()?.1.last;
+        Some((at.read_at, if step > Position(0) { step } else { at.place }))
+    }
+
     /// Every change counts as new again.
     pub fn forget(&mut self) {
         self.0.clear();
@@ -149,7 +157,12 @@ impl Mark {
             Some(it) if !is_first && step >= it.last => it,
             Some(_) => Run::default(),
             // The transaction may be going on, however like its start this is.
-            None if is_first && !is_over && step > run.last && stamp.is_in_file_of(run.last.0) => {
+            None if is_first
+                && !is_over
+                && stamp.steps == Steps::OfOneServer
+                && step > run.last
+                && stamp.is_in_file_of(run.last.0) =>
+            {
                 self.of = Some(Transaction(id, Run::default(), first, last));
                 return new;
             }

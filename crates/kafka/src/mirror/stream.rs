@@ -140,13 +140,18 @@ impl Stream {
         self.lane(partition).0.points().any(|it| it.is_after(at))
     }
 
-    /// Whether a snapshot's `row` shows that the database was put back, and its clock too.
+    /// Whether a snapshot's `row` shows that the database was put back, and its clock too, or may be of a MySQL
+    /// replica that is behind. The changes that follow it are then needed again.
     pub fn is_put_back(&self, row @ Reading { began, .. }: Reading, read_at: i64) -> bool {
         let is_ahead = |it: Point| {
             let is_later = it.commit > Position(began.reach) && it.time > began.time;
             it.log == began.strand && is_later && it.read_at <= read_at
         };
-        self.snapshots.position_of(row).is_none() && self.points().any(is_ahead)
+        self.snapshots.position_of(row).is_none()
+            && (self.points().any(is_ahead)
+                || began.is_of_mysql
+                    && (self.lanes.iter().filter_map(|it| it.0.last_in_files()).max())
+                        .is_some_and(|it| it.0 <= read_at && it.1 > Position(began.place)))
     }
 
     pub fn forget_marks(&mut self) {

@@ -388,14 +388,17 @@ fn the_instances_of_an_oracle_cluster_may_commit_out_of_order() {
 }
 
 #[test]
-fn a_snapshot_is_in_doubt_if_another_server_then_repeats_what_it_may_lack() {
-    for (pos, doubts) in [(100, vec![]), (7, vec![Doubt::LaggingSnapshot])] {
+fn the_repeats_after_a_snapshot_of_a_replica_that_is_behind_win_or_are_in_doubt() {
+    let lagging = vec![Doubt::LaggingSnapshot];
+    for (began, pos, to, doubts) in
+        [(3, 100, 2, vec![]), (500, 100, 1, vec![]), (500, 7, 2, lagging)]
+    {
         let mut cluster = Cluster::new();
-        let snapshot = json!({"file": "bin.1", "pos": 3, "ts_ms": 9000, "snapshot": "last"});
+        let snapshot = json!({"file": "bin.1", "pos": began, "ts_ms": 9000, "snapshot": "last"});
         cluster.take(0, 1, &event("u", 2, &at(1, 100), 1));
         cluster.take(0, 1, &event("r", 1, &snapshot, 9000));
         cluster.take(0, 1, &event("u", 2, &at(1, pos), 9001));
-        assert_eq!(cluster.doubts, doubts);
+        assert_eq!((cluster.accounts(), cluster.doubts), (vec![to], doubts));
     }
 }
 
