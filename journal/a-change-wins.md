@@ -55,3 +55,25 @@ A blocking snapshot reads the table later than the place at which the stream pau
 it. A row can so show its newest value, an older one, and the newest again. To leave those changes out would take proof
 that the snapshot has them. A commit's time is none, since a commit that waits for a replica is logged and not yet
 visible.
+
+## What the real thing showed
+
+`seeded_debezium.py` found a wrong guess at once. The first rule for PostgreSQL stopped at any delete of the key 0 whose
+old row had another value. Without a schema, a column's default is such a value, so three of ten storms stopped at sound
+events. The connector now asks whether any row has had such a key, and whether those values differ between deletes.
+
+On an overloaded machine, with `LogAppendTime`, Debezium's producer let partitions drift ten seconds apart. In one storm
+later changes and then a blocking snapshot passed a truncation, and the connector stopped. It is right to, since the
+snapshot's rows and the late rows from before the truncation are then mixed. To go on it would have to keep the old
+ruler, for changes that were read before the snapshot. That was not built. Working it out showed that a snapshot's row
+which a truncation had passed was still linked, and that is mended. In another storm the checker itself was wrong: it
+put a truncation in the order in which changes first came, and after a crash that is not the log's.
+
+A live storm takes two minutes, four servers and a download, and so is not in CI. `test_kafka_storms.py` writes some
+keys' records of three storms again.
+
+Reading the rule again showed one more doubt. A snapshot of a replica that is behind the topic puts older rows back, and
+the changes that would mend them are repeats. An independent test showed it with two MySQL servers. Now a MySQL snapshot
+that lies before a mark in the files clears the marks. If it does not, the other server's offsets show the repeats, and
+the connector stops. A PostgreSQL standby has its primary's places, so there it looks just like a repeated signal.
+Release 0.6 kept the older rows in both.

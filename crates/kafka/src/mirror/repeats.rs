@@ -27,6 +27,9 @@ struct Mark {
     /// While changes are being left out, those of them that were in that transaction.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     again: Option<Run>,
+    /// Whether a snapshot has followed it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    is_overwritten: bool,
 }
 
 /// Its id, its changes in this partition, the contents of the first, and the place of the last.
@@ -56,12 +59,20 @@ pub enum Verdict {
 impl Marks {
     /// For a partition that format 6 has read this far.
     pub fn inherited(at: Option<Point>) -> Self {
-        Self(Vec::from_iter(at.map(|at| Mark { at, of: None, again: None })))
+        Self(Vec::from_iter(at.map(|at| Mark { at, of: None, again: None, is_overwritten: false })))
     }
 
     /// The last change that was applied from each log.
     pub fn points(&self) -> impl Iterator<Item = Point> {
         self.0.iter().map(|it| it.at)
+    }
+
+    /// When Debezium read the last change, and where that lay if it was in MySQL's files.
+    pub fn last_in_files(&self) -> Option<(i64, Position)> {
+        let Mark { at, of, .. } = self.0.last()?;
+        // Only a change with a GTID has a step.
+        let step = of.as_ref()?.1.last;
+        Some((at.read_at, if step > Position(0) { step } else { at.place }))
     }
 
     /// Every change counts as new again.
@@ -71,7 +82,7 @@ impl Marks {
 
     /// A snapshot brings whatever was left out.
     pub fn excuse(&mut self) {
-        self.0.iter_mut().for_each(|it| it.again = None);
+        self.0.iter_mut().for_each(|it| (it.again, it.is_overwritten) = (None, true));
     }
 
     pub fn judge(&mut self, stamp: &Stamp, identity: Identity, read_at: i64) -> Verdict {
@@ -101,7 +112,7 @@ impl Marks {
             run.unwrap_or(Transaction(stamp.transaction, Run::default(), identity.contents, 0));
         run.add(stamp, identity, read_at);
         let of = Some(Transaction(id, run, first, identity.place));
-        remember(&mut self.0, Mark { at, of, again: None });
+        remember(&mut self.0, Mark { at, of, again: None, is_overwritten: false });
         Verdict::New(doubt)
     }
 }
@@ -145,6 +156,16 @@ impl Mark {
             }
             Some(it) if !is_first && step >= it.last => it,
             Some(_) => Run::default(),
+            // The transaction may be going on, however like its start this is.
+            None if is_first
+                && !is_over
+                && stamp.steps == Steps::OfOneServer
+                && step > run.last
+                && stamp.is_in_file_of(run.last.0) =>
+            {
+                self.of = Some(Transaction(id, Run::default(), first, last));
+                return new;
+            }
             None if is_first || is_over => Run::default(),
             None if stamp.steps == Steps::OfOneServer
                 && (step < run.first || !stamp.is_in_file_of(run.last.0)) =>
@@ -162,6 +183,9 @@ impl Mark {
         };
         again.add(stamp, identity, read_at);
         if (again.count, again.chain) == (run.count, run.chain) {
+            if self.is_overwritten && step != run.last {
+                return Verdict::New(Some(Doubt::LaggingSnapshot));
+            }
             // Another server has its own steps, and the rest of the transaction follows those.
             self.of = Some(Transaction(id, again, first, last));
             self.again = None;
