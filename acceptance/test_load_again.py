@@ -4,7 +4,9 @@ import json
 import random
 import subprocess
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
+from urllib.parse import urlencode
 
 import pytest
 import tidewater
@@ -57,6 +59,89 @@ def test_events_that_release_0_6_recorded_are_still_known(node: Loader) -> None:
     node.write("events/monday.csv", "payment,customer,device\n1,7,9\n")
     assert "loaded already" in node.load("events", "--link", "customer=device")
     assert pairs(node, "sightings") == []
+
+
+def test_events_that_are_known_only_by_their_sightings_are_refused_once_a_pair_has_changed(node: Loader) -> None:
+    node.client.send([(7, 9, FAR)], input="sightings")
+    record = {"opening": "", "rows": 1, "cluster": node.client.status()["cluster"], "batches": 1, "epoch": 0}
+    node.finish()
+    name = "load-141a0e08aeff93a3ca7ec257ee701b84f129f565066c4a69@sightings"
+    query = f"name={name}&version=1&value={json.dumps(record, separators=(',', ':'))}"
+    assert node.request("POST", f"/v1/bookmarks?{query}").status == 200
+    mapping = "--link", "customer=device"
+    node.write("events/monday.csv", "payment,customer,device\n1,7,9\n")
+    node.load("events", *mapping)
+    unlink(node)
+    node.refuse("events/monday.csv", "events", *mapping)
+    node.write("events/tuesday.csv", "payment,customer,device\n2,7,9\n")
+    node.refuse("events/tuesday.csv", "events", *mapping)
+    node.load("events/tuesday.csv", *mapping, "--tag", "again")
+    assert pairs(node, "sightings") == [(7, 9)]
+
+
+def test_a_growing_folder_of_unlinks_can_be_gone_through_again_and_keeps_new_links(node: Loader) -> None:
+    words = "fixes", "--input", "unlinks"
+    node.write("fixes/monday.csv", "from,to\n1,2\n")
+    node.load(*words)
+    node.client.send([(1, 2, 1), (3, 4, 1), (5, 6, 1)])
+    node.finish()
+    node.write("fixes/tuesday.csv", "from,to\n3,4\n")
+    node.refuse("`--skip-loaded` passes over it; only if all its rows are meant anew, load it by itself", *words)
+    node.write("fixes/wednesday.csv", "from,to\n5,6\n")
+    node.load(*words, "--skip-loaded")
+    assert pairs(node, "links") == [(1, 2)]
+
+
+@contextmanager
+def long_after_a_removal(node: Loader) -> Iterator[None]:
+    node.client.send([(7, 9, 1), (7, 9, 1)])
+    node.load(node.write("a.csv", "from,to,delta\n7,9,-1\n"))
+    node.finish()
+    with refusing(node, 410, "gone", lambda _, path: "/links" in path and "epoch=0" in path):
+        yield
+
+
+def test_a_late_repeat_of_a_removal_says_that_it_cannot_tell_and_has_a_safe_way_on(node: Loader) -> None:
+    with long_after_a_removal(node):
+        node.refuse("cannot say whether that pair has changed", "a.csv")
+        node.load("a.csv", "--skip-loaded")
+    assert node.rows() == [(7, 9, 1)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the pair's old state has expired")
+def test_known_bug_a_late_repeat_of_a_removal_needs_skip_loaded(node: Loader) -> None:
+    with long_after_a_removal(node):
+        node.load("a.csv")
+
+
+def begin_as_release_0_6(node: Loader, first: str, rest: str, is_recorded: bool) -> None:
+    """Leaves `log.csv` unfinished, with all the rows of its `first` batch applied."""
+    first = "op,from,to,until\n" + first
+    node.write("log.csv", first + rest)
+    with refusing(node, 403, "forbidden", lambda method, _: method == "PUT"):
+        node.refuse("unfinished", "log.csv", *LOG)
+    node.address = node.client.addresses[0]
+    (record,) = (it for it in bookmarks(node, "load-") if not str(it["name"]).startswith("load-rows-"))
+    producer = str(record["name"]).replace("@pair_changes", "-0")
+    assert node.request("PUT", f"/v1/inputs/pair_changes/batches/{producer}/0", first.encode()).status == 200
+    if is_recorded:
+        value = json.dumps(json.loads(str(record["value"])) | {"batches": 1})
+        query = urlencode({"name": record["name"], "version": int(str(record["version"])) + 1, "value": value})
+        assert node.request("POST", f"/v1/bookmarks?{query}").status == 200
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+def test_a_log_that_release_0_6_began_is_finished_and_its_unlinks_hold(node: Loader, is_recorded: bool) -> None:
+    begin_as_release_0_6(node, "add,1,2,\n" + "add,3,4,\n" * 63_999, "unlink,1,2,\nadd,5,6,\n", is_recorded)
+    node.load("log.csv", *LOG)
+    assert node.rows() == [(3, 4, 63_999), (5, 6, 1)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="applied batches are not put in order")
+def test_known_bug_the_part_of_a_log_that_release_0_6_sent_stays_out_of_order(node: Loader) -> None:
+    begin_as_release_0_6(node, "add,1,2,\nunlink,1,2,\n", "", is_recorded=False)
+    node.load("log.csv", *LOG)
+    assert node.rows() == []
 
 
 @pytest.mark.parametrize(

@@ -97,6 +97,8 @@ def test_keyed_files_are_refused_if_their_numbers_and_their_letters_disagree_abo
     days = put("days", {"day=9/a.csv": card(1, 8), "day=10/a.csv": card(1, 9)})
     node.refuse("give a key different rows", days, *BY_ID)
     node.refuse("give a key different rows", f"{days}/day=10/a.csv", f"{days}/day=9/a.csv", *BY_ID)
+    node.refuse("give a key different rows", f"{days}/day=10", f"{days}/day=9", *BY_ID)
+    node.load(f"{days}/day=9", f"{days}/day=10", *BY_ID)
     node.load(f"{days}/day=9/a.csv", f"{days}/day=10/a.csv", *BY_ID)
     node.load(put("parts", {"data_9.csv": card(2, 8), "data_10.csv": card(3, 9)}), *BY_ID)
     assert held(node) == {"1": 9, "2": 8, "3": 9}

@@ -21,6 +21,11 @@ different results.
 The job keeps sums, so a removal from a pair that is still linked shows nothing by itself. The pair is therefore also
 read as of the file's own epoch, and passes if it has not changed. Once that epoch has expired, such a file is refused.
 
+The first refusal named one way on, a new `--tag`, which harmed whoever was only repeating a command. It now names
+`--skip-loaded` too. We did not pass over a folder's old unlinks whenever a new file lies beside them, since a folder
+that is emptied each day may hold a second correction. Storing the state of a file's pairs would spare a late repeat the
+option. That is not built: each first load with removals would have to look them up, and older loads would have none.
+
 ## A file that may be a part of another
 
 Refusing every later load of links would remove all guessing. We refuse only those that a sample cannot clear, which is

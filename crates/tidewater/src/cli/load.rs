@@ -54,6 +54,9 @@ pub struct Load {
     /// A file's rows are loaded once under each tag. Give a new one to load the same rows again
     #[arg(long, value_name = "TEXT", default_value = "", hide_default_value = true)]
     tag: String,
+    /// Files whose rows were loaded before are only gone through again. Skip them, whatever has changed since
+    #[arg(long)]
+    skip_loaded: bool,
     /// No file is a part of another that is loaded with it, or of a larger one that was loaded before
     #[arg(long)]
     new: bool,
@@ -362,12 +365,14 @@ impl Load {
             .await
             .context("every row is saved, but not yet announced")?;
         sender.progress.finish_and_clear();
-        standing.confirm(&client, &columns).await?;
         let is_one_request = marks.is_empty()
             && self.at.is_none()
             && files.iter().all(|it| it.source.folder.is_none())
             && !saved.iter().any(|it| it.is_of_ancestor);
-        refuse_undone(&client, &columns, (files, &saved), is_one_request).await?;
+        if !self.skip_loaded {
+            standing.confirm(&client, &columns).await?;
+            refuse_undone(&client, &columns, (files, &saved), is_one_request).await?;
+        }
         let distinct = BTreeSet::from_iter(files.iter().map(|it| (&it.id, it.rows)));
         let rows: u64 = distinct.iter().map(|(_, rows)| rows).sum();
         let Announcement { epoch, digest, loading, .. } = &announcement;

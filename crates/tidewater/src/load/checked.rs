@@ -240,11 +240,22 @@ impl CheckedFile {
         self.batches.len() as u64
     }
 
-    /// Reads it again, and gives each batch with its number of rows, as long as they are those checked.
+    /// Reads it again, and gives each batch that it sends, with its number of rows.
     pub(super) fn read(
         &self,
         columns: &Columns,
         mut give: impl FnMut(Vec<u8>, u64) -> Result<()>,
+    ) -> Result<()> {
+        self.read_unfolded(columns, |number, batch, rows| {
+            give(self.unlinks.fold(number, batch, columns)?, rows)
+        })
+    }
+
+    /// Gives each batch's number, all its rows and their count, as long as they are those checked.
+    pub(super) fn read_unfolded(
+        &self,
+        columns: &Columns,
+        mut give: impl FnMut(usize, Vec<u8>, u64) -> Result<()>,
     ) -> Result<()> {
         const CHANGED: &str =
             "the file has changed since it was checked; put it back as it was, and run this again";
@@ -253,7 +264,7 @@ impl CheckedFile {
         let mut checked = self.batches.iter().enumerate();
         let give = |batch: Vec<u8>, rows| {
             let next = checked.next().filter(|it| *it.1 == xxh3_128(&batch));
-            give(self.unlinks.fold(next.context(CHANGED)?.0, batch, columns)?, rows)
+            give(next.context(CHANGED)?.0, batch, rows)
         };
         let progress = ProgressBar::hidden();
         if let Some(mapping) = &columns.mapping {

@@ -22,12 +22,12 @@ struct Last {
     row: u64,
 }
 
-/// Fails if the two orders give some key different rows. Files that were named in another order than that of their
-/// text are taken as they come.
+/// Fails if the two orders give some key different rows. It judges each run of files that is in the order of its text,
+/// since a folder or a `*` may have made that. Any other order is the user's own.
 pub fn refuse_two_orders(files: &[Arc<CheckedFile>], columns: &Columns) -> Result<()> {
-    for files in files.chunk_by(|one, other| one.source.folder == other.source.folder) {
+    for files in files.chunk_by(|one, other| one.path <= other.path) {
         let ranks = Vec::from_iter(files.iter().map(|it| by_number(&it.path)));
-        if ranks.is_sorted() || !files.is_sorted_by_key(|it| &it.path) {
+        if ranks.is_sorted() {
             continue;
         }
         let mut keys = HashMap::<u128, [Last; 2]>::default();
@@ -53,7 +53,7 @@ pub fn refuse_two_orders(files: &[Arc<CheckedFile>], columns: &Columns) -> Resul
         ensure!(
             first.is_none(),
             "nothing was sent, because {by_text} and {by_number} give a key different rows, and the first is later \
-             by its letters, but the second by its numbers; give `--version`, or load the older by itself first"
+             by its letters, but the second by its numbers; give `--version`, or name the files from the oldest on"
         );
     }
     Ok(())

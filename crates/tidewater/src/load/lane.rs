@@ -24,6 +24,8 @@ pub const UNFINISHED: &str = "the load is unfinished; run this again to go on wi
 pub enum Fate {
     /// It is in this epoch.
     In(u64),
+    /// It is in this epoch as release 0.6 sent it, with the rows that a later unlink of its file is to clear.
+    Unfolded(u64),
     /// It is in some epoch that was announced long ago.
     Applied,
     /// Its id is forgotten, and only a later batch can vouch for it.
@@ -52,14 +54,20 @@ impl Lane {
         Self { producer, doubt: None, is_too_late }
     }
 
-    /// The lane's previous batch must have been settled.
-    pub async fn send(self, number: u64, batch: Batch) -> Result<Fate> {
+    /// The lane's previous batch must have been settled. Its id may have been used for the `unfolded` batch, which
+    /// is only asked about.
+    pub async fn send(self, number: u64, batch: Batch, unfolded: Option<Batch>) -> Result<Fate> {
         let epoch = (self.doubt.is_some() || self.is_too_late).then_some(CLOSED_EPOCH);
-        let sent = self.producer.send(number, epoch, &batch).await;
-        if let Err(SendError::Unknown(error) | SendError::Refused(error)) = &sent
-            && let client::Error::Rejected(problem) = error
+        let mut sent = self.producer.send(number, epoch, &batch).await;
+        let mut fate: fn(u64) -> Fate = Fate::In;
+        if let Some(unfolded) = unfolded
+            && matches!(rejection(&sent), Some(("batch-conflict", _) | ("gone", Some(false))))
         {
-            match (problem.code.as_str(), problem.same_rows) {
+            sent = self.producer.send(number, Some(CLOSED_EPOCH), &unfolded).await;
+            fate = Fate::Unfolded;
+        }
+        if let Some(rejection) = rejection(&sent) {
+            match rejection {
                 ("gone", Some(true)) => return Ok(Fate::Applied),
                 ("gone", None) => return Ok(Fate::Unknown),
                 ("epoch-closed", _) if self.is_too_late => bail!(
@@ -73,7 +81,7 @@ impl Lane {
                 _ => {}
             }
         }
-        sent.map(Fate::In).context(UNFINISHED)
+        sent.map(fate).context(UNFINISHED)
     }
 
     pub fn settle(&mut self, number: u64, fate: Fate) {
@@ -87,6 +95,17 @@ impl Lane {
     /// Fails unless every batch is known to be applied.
     pub fn finish(&self) -> Result<()> {
         self.doubt.map_or(Ok(()), |first| Err(ids_are_taken(first)))
+    }
+}
+
+/// Its code, and whether a forgotten id had the same rows.
+fn rejection(sent: &Result<u64, SendError>) -> Option<(&str, Option<bool>)> {
+    match sent {
+        Err(
+            SendError::Unknown(client::Error::Rejected(problem))
+            | SendError::Refused(client::Error::Rejected(problem)),
+        ) => Some((problem.code.as_str(), problem.same_rows)),
+        _ => None,
     }
 }
 

@@ -70,6 +70,8 @@ struct Unsaved {
     batches: VecDeque<(u64, JoinHandle<Result<Fate>>)>,
     /// Whether no more will follow.
     is_read: bool,
+    /// Whether rows may have been applied that its next batches are to clear, which needs a later epoch.
+    has_unfolded: bool,
 }
 
 impl Flight {
@@ -115,8 +117,18 @@ impl Sender {
             self.settle_all().await?;
         }
         let (was_loaded, (lanes, batches)) = (record.batches == file.batches(), Default::default());
-        let unsaved =
-            Unsaved { file: file.clone(), record, was_loaded, lanes, batches, is_read: false };
+        // A record does not say which release sent its batches.
+        let has_unfolded = !was_loaded && record.batches > 0 && !file.unlinks.is_empty();
+        self.reached = self.reached.max(has_unfolded.then_some(record.epoch));
+        let unsaved = Unsaved {
+            file: file.clone(),
+            record,
+            was_loaded,
+            lanes,
+            batches,
+            is_read: false,
+            has_unfolded,
+        };
         self.flight.unsaved.push_back(unsaved);
         match was_loaded {
             true => self.progress.inc(file.rows),
@@ -140,7 +152,11 @@ impl Sender {
         let (give, mut batches) = mpsc::channel(LANES);
         let (source, columns) = (file.clone(), self.columns.clone());
         let reading = spawn_blocking(move || {
-            source.read(&columns, |batch, rows| Ok(give.blocking_send((batch, rows))?))
+            source.read_unfolded(&columns, |number, batch, rows| {
+                let unfolded = (!source.unlinks.is_empty()).then(|| Batch::csv(batch.clone()));
+                let batch = source.unlinks.fold(number, batch, &columns)?;
+                Ok(give.blocking_send((batch, unfolded, rows))?)
+            })
         });
         let begun = self.client.status().await?.open_epoch;
         let Unsaved { record, lanes, .. } = self.flight.newest();
@@ -149,7 +165,7 @@ impl Sender {
         let lane = |lane| Lane::new(&self.client, &self.columns, &file.id, lane, is_too_late);
         lanes.extend((0..LANES).map(lane));
         for number in 0.. {
-            let Some((batch, rows)) = batches.recv().await else { break };
+            let Some((batch, unfolded, rows)) = batches.recv().await else { break };
             if number >= first {
                 let begins_slice = self.slices.add(self.progress.position(), rows);
                 // A row that overtook an earlier unlink would be cleared by it.
@@ -158,6 +174,7 @@ impl Sender {
                 if begins_slice {
                     self.end_slice().await?;
                 }
+                overrules |= std::mem::take(&mut self.flight.newest().has_unfolded);
                 if let Some(epoch) = self.reached.filter(|_| std::mem::take(&mut overrules)) {
                     match self.timer {
                         Some(_) => {
@@ -169,7 +186,7 @@ impl Sender {
                 self.slice_began.get_or_insert_with(Instant::now);
                 let Unsaved { lanes, batches, .. } = self.flight.newest();
                 let lane = lanes[number as usize % LANES].clone();
-                let sending = lane.send(number, Batch::csv(batch).begun_in(begun));
+                let sending = lane.send(number, Batch::csv(batch).begun_in(begun), unfolded);
                 batches.push_back((number, tokio::spawn(sending)));
             }
             self.progress.inc(rows);
@@ -249,12 +266,13 @@ impl Sender {
     }
 
     async fn settle_oldest(&mut self, unsaved: &mut Unsaved) -> Result<()> {
-        let Unsaved { file, record, lanes, batches, .. } = unsaved;
+        let Unsaved { file, record, lanes, batches, has_unfolded, .. } = unsaved;
         let (number, sending) = batches.pop_front().expect("a batch is on its way");
         let fate = if record.is_ordered { sending.await?? } else { self.wait_for(sending).await? };
         lanes[number as usize % LANES].settle(number, fate);
+        *has_unfolded |= matches!(fate, Fate::Unfolded(_));
         let epoch = match fate {
-            Fate::In(epoch) => epoch,
+            Fate::In(epoch) | Fate::Unfolded(epoch) => epoch,
             // Only the ids of announced epochs are forgotten.
             _ => self.client.status().await?.announced_epoch.unwrap_or(0),
         };

@@ -16,7 +16,9 @@ use super::settings::{Setting, Settings};
 use crate::client::{Announcement, Client, Format};
 use crate::rows::{CsvReader, Wanted};
 
-const ADVICE: &str = "to set them again, load it with a new `--tag`";
+/// For a skipped file that may be needed again. A tag on the whole command would apply every old file twice.
+pub(super) const ADVICE: &str = "any new files are loaded; if you are only going through this one again, nothing is \
+    missing, and `--skip-loaded` passes over it; only if all its rows are meant anew, load it by itself with a new `--tag`";
 
 /// For each key, its last row in the files so far.
 #[derive(Default)]

@@ -2,7 +2,7 @@
 //!
 //! A second correction of a pair has the same rows as the first. Only the job can tell whether it is needed again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{Context, Result, bail};
@@ -12,8 +12,9 @@ use super::checked::CheckedFile;
 use super::clearing::{each_change, has_unlinks};
 use super::columns::Columns;
 use super::pairs::{Change, Op};
+use super::record::Earlier;
 use super::sender::Saved;
-use super::standing::last_epoch;
+use super::standing::{ADVICE, last_epoch};
 use crate::Timestamp;
 use crate::client::{self, Client};
 
@@ -59,8 +60,17 @@ impl Effect {
     }
 }
 
+/// How many of a file's pairs are looked up, besides those that it unlinks.
+#[derive(Clone, Copy, PartialEq)]
+enum Asked {
+    None,
+    Sample,
+    All,
+}
+
 /// Fails if a skipped file would change a link. Files without unlinks are asked about only if `is_one_request`, and not
-/// when a folder or a history is gone through again, in which later files may well take links back.
+/// when a folder or a history is gone through again, in which later files may well take links back. But events that are
+/// known only by their sightings may be new ones, wherever they lie.
 pub async fn refuse_undone(
     client: &Client,
     columns: &Columns,
@@ -69,50 +79,72 @@ pub async fn refuse_undone(
 ) -> Result<()> {
     let is_skipped = |it: usize| saved[it].was_loaded && files[it].rows > 0;
     let unlinks = (0..files.len()).any(|it| is_skipped(it) && has_unlinks(&files[it], columns));
-    let is_asked = unlinks || is_one_request && (0..files.len()).any(is_skipped);
+    let mut asked = vec![if is_one_request { Asked::Sample } else { Asked::None }; files.len()];
+    let former = |it: usize| Some((&files[it].former.as_ref().filter(|_| is_skipped(it))?.0, it));
+    let mut alike = BTreeSet::from_iter((0..files.len()).filter_map(former));
+    alike.retain(|_| columns.mapping.is_some());
+    if !alike.is_empty() {
+        let earlier = Earlier::read(client, &columns.input_name).await?;
+        alike.retain(|it| !earlier.records.contains_key(&files[it.1].key));
+    }
+    for &(key, place) in &alike {
+        // Of two files with one record, only one was ever applied.
+        let has_twin = alike.range((key, 0)..=(key, usize::MAX)).nth(1).is_some();
+        asked[place] = if has_twin { Asked::All } else { Asked::Sample };
+    }
+    let is_asked = unlinks || (0..files.len()).any(|it| is_skipped(it) && asked[it] != Asked::None);
     if !is_asked || !columns.changes_pairs() {
         return Ok(());
     }
     let epoch = last_epoch(client).await?;
     let now = epoch.closed_at.as_deref().and_then(Timestamp::not_before);
     let now = now.unwrap_or(Timestamp::LAST_WRITABLE);
-    let mut effects = effects(files, columns)?;
-    effects.retain(|it| is_skipped(it.file) && (it.clears || is_one_request));
+    let mut effects = effects(files, &asked, columns)?;
+    effects.retain(|it| is_skipped(it.file) && (it.clears || asked[it.file] != Asked::None));
     let confirm = async |effect: Effect| {
         let (path, [from, to]) = (files[effect.file].path.display(), &effect.ids);
-        let advice = "to apply its rows again, load it with a new `--tag`";
         let held = match held(client, epoch.epoch, &effect.ids).await {
             // A sender need not be able to read, and another job need not say.
-            Err(client::Error::Rejected(_)) if !unlinks => return Ok(()),
+            Err(client::Error::Rejected(_)) if !unlinks && alike.is_empty() => return Ok(()),
             held => held.with_context(|| {
-                format!("{path} was loaded before, and its pairs may have changed since; {advice}")
+                format!("the rows of {path} were loaded before, and its pairs may have changed since; {ADVICE}")
             })?,
         };
-        // A second removal may end a link that the first rightly left, so such a pair must also have changed since.
-        let then = self::held(client, saved[effect.file].epoch, &effect.ids);
-        if effect.would_change(held, now) && (effect.clears || then.await.ok() != Some(held)) {
-            bail!(
-                "{path} was loaded before, so it was not applied, but its rows would now change the link \
-                 between `{}` and `{}`; {advice}",
-                crate::rows::printable(from),
-                crate::rows::printable(to)
-            );
+        if !effect.would_change(held, now) {
+            return Ok(());
         }
-        Ok(())
+        // A second removal may end a link that the first rightly left, so such a pair must also have changed since.
+        let mut doubt = "";
+        if !effect.clears {
+            match self::held(client, saved[effect.file].epoch, &effect.ids).await {
+                Ok(then) if then == held => return Ok(()),
+                Ok(_) => {}
+                Err(_) => {
+                    doubt = ", and the cluster cannot say whether that pair has changed since"
+                }
+            }
+        }
+        bail!(
+            "the rows of {path} were loaded before, so it was not applied, but they would now change the link \
+             between `{}` and `{}`{doubt}; {ADVICE}",
+            crate::rows::printable(from),
+            crate::rows::printable(to)
+        )
     };
     stream::iter(effects).map(confirm).buffer_unordered(PAIRS_AT_ONCE).try_collect().await
 }
 
-fn effects(files: &[Arc<CheckedFile>], columns: &Columns) -> Result<Vec<Effect>> {
-    let (mut cleared, mut sampled) =
+fn effects(files: &[Arc<CheckedFile>], asked: &[Asked], columns: &Columns) -> Result<Vec<Effect>> {
+    let (mut certain, mut sampled) =
         (BTreeMap::<u128, Effect>::new(), BTreeMap::<u128, Effect>::new());
     let mut bound = u128::MAX;
     for (place, file) in files.iter().enumerate() {
         each_change(file, columns, |change| {
-            if change.op == Op::Unlink || cleared.contains_key(&change.pair) {
+            let is_certain = change.op == Op::Unlink || asked[place] == Asked::All;
+            if is_certain || certain.contains_key(&change.pair) {
                 sampled.remove(&change.pair);
-                cleared.entry(change.pair).or_default().add(place, change);
-            } else if change.pair < bound {
+                certain.entry(change.pair).or_default().add(place, change);
+            } else if asked[place] != Asked::None && change.pair < bound {
                 sampled.entry(change.pair).or_default().add(place, change);
                 if sampled.len() > SAMPLED {
                     bound = sampled.pop_last().map_or(bound, |it| it.0);
@@ -120,7 +152,7 @@ fn effects(files: &[Arc<CheckedFile>], columns: &Columns) -> Result<Vec<Effect>>
             }
         })?;
     }
-    let all = cleared.into_values().chain(sampled.into_values());
+    let all = certain.into_values().chain(sampled.into_values());
     Ok(all.filter(|it| it.ids[0] != it.ids[1]).collect())
 }
 
