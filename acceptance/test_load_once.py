@@ -195,7 +195,7 @@ def test_columns_of_different_names_do_not_tell_two_exports_apart(node: Loader) 
 def test_a_small_extract_with_a_removal_is_refused(node: Loader) -> None:
     node.load(node.write("a.csv", links(range(5000)) + "7,8,-1\n"))
     for extract in "7,8,-1\n", "6,7,1\n7,8,1\n7,8,-1\n":
-        node.refuse("may be a part of an earlier load", node.write("b.csv", links([]) + extract))
+        node.refuse("would add or remove no link", node.write("b.csv", links([]) + extract), "--new")
     node.load(node.write("c.csv", links([6]) + "9,10,-1\n"), "--new")
 
 
@@ -213,6 +213,55 @@ def test_a_small_extract_is_refused_beside_its_whole_and_a_small_part_is_not(nod
     node.refuse("b.csv may be a part of table/a.csv", "table")
     node.write("table/b.csv", links(range(100_000, 100_000 + rows)))
     node.load("table")
+
+
+@pytest.mark.parametrize("rows", [40, 150])
+def test_a_wide_extract_is_refused_beside_its_whole(node: Loader, rows: int) -> None:
+    node.write("table/a.csv", links(range(60_000)))
+    node.write(
+        "table/b.csv", "from,to,raw\n" + "".join(f"{it},{it + 1},{'x' * 2000}\n" for it in range(500, 500 + rows))
+    )
+    node.refuse("b.csv may be a part of table/a.csv", "table")
+
+
+def test_an_extract_is_refused_beside_its_whole_in_a_pipe(node: Loader) -> None:
+    whole = links(range(60_000)).encode()
+    node.refuse("b.csv may be a part of", "-", node.write("b.csv", links(range(500, 540))), "--complete", pipe=whole)
+
+
+def test_a_resumed_load_refuses_an_extract_that_has_joined_its_folder(node: Loader) -> None:
+    node.write("table/a.csv", links(range(5000)))
+    with refusing(node, 403, "forbidden", lambda method, _: method == "PUT"):
+        assert node.run("load", "table").returncode == 1
+    node.address = node.client.addresses[0]
+    assert bookmarks(node, "loading-")
+    node.write("table/b.csv", links(range(500, 503)))
+    node.refuse("b.csv may be a part of table/a.csv", "table")
+    node.write("table/b.csv", links(range(6000, 6003)))
+    node.load("table")
+    assert node.rows() == [(it, it + 1, 1) for it in [*range(5000), *range(6000, 6003)]]
+
+
+def test_a_load_of_many_files_does_not_take_its_first_for_another_load(node: Loader) -> None:
+    payments = random.Random(1).choices(range(500), k=14_000)
+    node.write("table/0000.csv", links(payments[:5000]))
+    for it in range(1, 2000):
+        node.write(f"table/{it:04}.csv", links([1000 + it]))
+    last = node.write("table/2000.csv", links(payments[5000:]))
+    # Its lines fill the pipe, so it cannot reach the last file before that has changed.
+    words = [PROGRAM, "load", "table", "--new", "--json", "--to", node.address]
+    with subprocess.Popen(
+        words, cwd=node.folder, stdout=subprocess.PIPE, stderr=subprocess.PIPE, pipesize=4096
+    ) as load:
+        assert load.stdout and load.stdout.readline()
+        node.write(last, links([1]))
+        assert b"has changed" in load.communicate()[1]
+    node.write(last, links(payments[5000:]))
+    # Now it is as if the load had been killed before it recorded the last file.
+    (record,) = (it for it in bookmarks(node, "load-") if '"rows":9000,' in it["value"])
+    delete_bookmarks(node, record["name"])
+    node.load("table", "--new")
+    assert (sum(row[2] for row in node.rows()), bookmarks(node, "loading-")) == (15_999, [])
 
 
 def test_an_export_with_a_sum_of_over_a_million_is_loaded_on_the_users_word(node: Loader) -> None:

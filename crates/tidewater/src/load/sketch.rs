@@ -114,7 +114,23 @@ impl Sketch {
 
     /// Whether it has each row that is stored of `other`.
     pub fn has_sample_of(&self, other: &Self) -> bool {
-        other.sampled().all(|it| self.counts.contains_key(&it) || self.found.contains(&it))
+        other.sampled().all(|it| self.has(it) == Some(true))
+    }
+
+    /// Whether it is known to lack any row that is stored of `other`.
+    pub fn lacks_some_of(&self, other: &Self) -> bool {
+        other.sampled().any(|it| self.has(it) == Some(false))
+    }
+
+    /// `None` if such a row would have been left out, and was not sought.
+    pub fn has(&self, hash: u64) -> Option<bool> {
+        let has = self.counts.contains_key(&hash) || self.found.contains(&hash);
+        (has || hash <= self.last_known() || self.sought.contains(&hash)).then_some(has)
+    }
+
+    /// No row with a hash up to this has been left out.
+    pub fn last_known(&self) -> u64 {
+        self.bound.unwrap_or(u64::MAX)
     }
 
     /// The hashes that are stored.
@@ -153,7 +169,7 @@ impl Sketch {
 
     /// The rows that `other` would have sampled too.
     fn known_to(&self, other: &Self) -> impl Iterator<Item = (&u64, &u16)> {
-        self.counts.range(..=self.bound.unwrap_or(u64::MAX).min(other.bound.unwrap_or(u64::MAX)))
+        self.counts.range(..=self.last_known().min(other.last_known()))
     }
 
     fn is_most_of_one(&self, other: &Self, shared: usize) -> bool {

@@ -175,11 +175,12 @@ impl<'a> Start<'a> {
             self.refuse_twins()?;
         }
         if !self.allows_overlap {
-            self.refuse_versions(self.files, &earlier)?;
-            if !self.are_new && self.do_repeats_count && marks.is_empty() {
+            let is_resumed = !marks.is_empty();
+            self.refuse_versions(self.files, &earlier, |it| self.may_have_left(it, is_resumed))?;
+            if !self.are_new && self.do_repeats_count {
                 self.refuse_parts(&earlier)?;
             }
-            self.refuse_extracts(&earlier, !marks.is_empty()).await?;
+            self.refuse_extracts(&earlier, is_resumed).await?;
         }
         for other in &others {
             eprintln!(
@@ -188,6 +189,12 @@ impl<'a> Start<'a> {
             );
         }
         Ok(Started { start: self, earlier: Some(earlier), marks, others })
+    }
+
+    /// Whether an earlier run of this load may have left this `record` of one of its files, and none of another. It
+    /// records a whole group before it sends any, so in a load of one group that other file would have joined since.
+    fn may_have_left(&self, record: &Record, is_resumed: bool) -> bool {
+        record.batches == 0 || is_resumed && self.files.len() > FILES_MARKED
     }
 
     /// A tentative record of one of its own files counts for nothing.
@@ -211,7 +218,8 @@ impl<'a> Start<'a> {
         }
         let mut others = Earlier::read(self.client, self.input).await?;
         found.iter().for_each(|it| _ = others.records.remove(&it.0.key));
-        if let Err(why) = self.refuse_versions(group, &others) {
+        // Its own files have passed their checks, and those of earlier groups have been sent since.
+        if let Err(why) = self.refuse_versions(group, &others, |_| true) {
             for (mark, record) in found {
                 if record.withdraw(self.client).await? {
                     mark.clear(self.client).await?;
@@ -244,17 +252,24 @@ impl<'a> Start<'a> {
     }
 
     /// Refuses a file whose sampled rows are all in another of the same command, or mostly, however often. The parts of
-    /// one table may well be so, but the same bytes can be two exports that overlap.
+    /// one table may well be so, but the same bytes can be two exports that overlap. A file with more rows that was not
+    /// searched for them, as a pipe or one with narrower rows may be, is taken to have those that its sample leaves out.
     fn refuse_parts(&self, earlier: &Earlier) -> Result<()> {
         let mut by_hash = HashMap::<u64, Vec<usize>>::new();
         for (place, file) in self.files.iter().enumerate() {
             file.sketch.sampled().for_each(|it| by_hash.entry(it).or_default().push(place));
         }
+        let lowest = self.files.iter().map(|it| it.sketch.hashes().next()).zip(0..);
+        let mut lowest = Vec::from_iter(lowest.filter_map(|(hash, place)| Some((hash?, place))));
+        lowest.sort_unstable();
         let is_new = |file: &CheckedFile| !earlier.records.contains_key(&file.key);
         for whole in self.files {
             let hashes = whole.sketch.hashes().chain(whole.sketch.found());
             let sharing = BTreeSet::from_iter(hashes.filter_map(|it| by_hash.get(&it)).flatten());
-            for part in sharing.into_iter().map(|&it| &self.files[it]) {
+            let beyond = &lowest[lowest.partition_point(|it| it.0 <= whole.sketch.last_known())..];
+            let unseen = beyond.iter().filter(|it| whole.sketch.has(it.0).is_none());
+            for part in sharing.into_iter().chain(unseen.map(|it| &it.1)).map(|&it| &self.files[it])
+            {
                 let (events, sample) =
                     (whole.events.as_ref().zip(part.events.as_ref()), &part.sketch);
                 ensure!(
@@ -262,6 +277,7 @@ impl<'a> Start<'a> {
                         || !is_new(whole) && !is_new(part)
                         || events.is_some_and(|(one, other)| one.differ_from(other))
                         || !whole.sketch.has_sample_of(sample)
+                            && (whole.rows <= part.rows || whole.sketch.lacks_some_of(sample))
                             && !whole.sketch.shares_most(&sample.shortened()),
                     "nothing was sent, because {} may be a part of {}, {COUNT_TWICE}",
                     part.path.display(),
@@ -276,8 +292,9 @@ impl<'a> Start<'a> {
     /// that it is not, so the user must say so. Even then it is refused if the job seems to have its rows.
     async fn refuse_extracts(&self, earlier: &Earlier, is_resumed: bool) -> Result<()> {
         let ours = if is_resumed { keys(self.files) } else { BTreeSet::new() };
-        let mut loaded =
-            Vec::from_iter(earlier.records.iter().filter(|it| !ours.contains(&**it.0)));
+        let is_own =
+            |key: &str, record| ours.contains(key) && self.may_have_left(record, is_resumed);
+        let mut loaded = Vec::from_iter(earlier.records.iter().filter(|it| !is_own(it.0, it.1)));
         // One with no sample may be any file's twin, whatever its size.
         let size = |key: &String, rows: u64| earlier.sketches.get(key).map_or(u64::MAX, |_| rows);
         loaded.sort_by_key(|(key, it)| std::cmp::Reverse(size(key, it.rows)));
@@ -308,7 +325,13 @@ impl<'a> Start<'a> {
     }
 
     /// Two versions of a file have different ids, so the rows that they share would be applied twice.
-    fn refuse_versions(&self, files: &[Arc<CheckedFile>], earlier: &Earlier) -> Result<()> {
+    /// `is_own` says whether the record of one of the command's files is this load's work.
+    fn refuse_versions(
+        &self,
+        files: &[Arc<CheckedFile>],
+        earlier: &Earlier,
+        is_own: impl Fn(&Record) -> bool,
+    ) -> Result<()> {
         let new = || files.iter().filter(|it| !earlier.records.contains_key(&it.key));
         let loaded = earlier.records.iter().map(|(key, record)| Other {
             name: format!("an earlier load of {} rows", record.rows),
@@ -333,10 +356,9 @@ impl<'a> Start<'a> {
                 .chain(other.events.hashes())
                 .for_each(|hash| by_hash.entry(hash).or_default().push(place));
         }
-        // A load records a group of files before it sends any, and may have been killed among those.
         let ours = keys(self.files);
         let is_of_another_load = |key: &str| {
-            earlier.records.get(key).is_some_and(|it| it.batches > 0 || !ours.contains(key))
+            earlier.records.get(key).is_some_and(|it| !ours.contains(key) || !is_own(it))
         };
         let no_events = Events::default();
         for file in new() {
