@@ -32,10 +32,10 @@ def a_year_ahead(tmp_path, monkeypatch):
     return switch
 
 
-def leap_unseen(site: Site, switch: Path) -> None:
-    """A node that ran through the leap would keep its own time."""
+def step_unseen(site: Site, step_the_clock: Callable[[], None]) -> None:
+    """A node that ran through a leap would keep its own time."""
     site.kill(0)
-    switch.touch()
+    step_the_clock()
     site.start(0)
 
 
@@ -53,9 +53,9 @@ def test_the_latest_backup_is_the_last_in_the_log_though_the_clocks_were_set_bac
     old, url = sites(nodes=1), folder.as_uri()
     old.pass_epochs(1)
     old.back_up(url)
-    leap_unseen(old, a_year_ahead)
+    step_unseen(old, a_year_ahead.touch)
     eventually(lambda: old.back_up(url) and days_of_backups(folder)[-1] == 365)
-    a_year_ahead.unlink()
+    step_unseen(old, a_year_ahead.unlink)
     eventually(lambda: old.back_up(url) and days_of_backups(folder)[-1] == 0)
     [last] = old.pass_epochs(1)
     old.back_up(url)
@@ -66,9 +66,9 @@ def test_a_clock_that_jumps_expires_nothing(a_year_ahead, sites, folder):
     old = sites("--archive", folder.as_uri(), "--backup-every", "1s", nodes=1)
     first, _ = old.pass_epochs(2)
     before = set(folder.glob("*/backups/*"))
-    leap_unseen(old, a_year_ahead)
+    step_unseen(old, a_year_ahead.touch)
     eventually(lambda: days_of_backups(folder).count(365) >= 3, 30)
-    a_year_ahead.unlink()
+    step_unseen(old, a_year_ahead.unlink)
     eventually(lambda: days_of_backups(folder)[-2:] == [0, 0])
     old.await_archive(last := old.pass_epochs(1)[0])
     assert min(before).exists()

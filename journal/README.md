@@ -147,6 +147,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [threads](threads.md) | Threads that pass messages on ask for short time slices. |
 | [transport](transport.md) | One connection for each pair, with four lanes, given up after two seconds of silence. |
 | [unknown-parameters](unknown-parameters.md) | Check every query against the API's description, so that a misspelt parameter is never ignored. |
+| [what-the-fixes-cost](what-the-fixes-cost.md) | The fixes cost about 5% of CPU for a change, and about 2% of the median latency. We keep them, and have not found which fix costs what. |
 
 ## The rings job
 

@@ -12,7 +12,8 @@ reads files, at up to 256 KiB a second, and takes damage for a loss: it counts a
 
 **What failed.** At first the audit read one file a second, in one order. An independent test of the fix showed that an
 archive adds files faster than that at two rows a second, so the backup's own never had their turn. Now each round reads
-one of the backup's files and one of the later ones.
+one of the backup's files and one of the later ones. Its test then showed that the audit's second try began again from
+the first file, and so passed. It now reads the file that failed.
 
 **Cost.** Each backup reads from the store as much as it shares, which is at most the checkpoint and the input since. A
 busy archive grows faster than the audit reads, so damage to its input may be noticed only by a restore. The next backup

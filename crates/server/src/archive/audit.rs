@@ -70,14 +70,19 @@ struct Audit {
     turn: usize,
     /// How many of them it began with. Those that come after may come faster than they are read.
     first_files: usize,
-    /// How many of either kind have been read, and when the next may be.
-    files_read: [usize; 2],
-    next_reading: Instant,
+}
+
+/// The place of the next file to be read, among the first files and among the later ones, and when that may be.
+/// It outlasts an audit, so that a second try reads the file that has failed the first.
+struct Reading {
+    places: [usize; 2],
+    due: Instant,
 }
 
 /// Checks the archive while this node is the keeper or stands in for it, for as long as it runs.
 pub(super) async fn audit_archive(copier: Arc<Copier>) {
     let (node, mut audit, mut troubled_until) = (copier.node, None, Instant::now());
+    let mut reading = Reading { places: [0; 2], due: Instant::now() };
     loop {
         sleep(AUDIT_ARCHIVE_EVERY).await;
         if copier.read(|it| it.state().backups().trouble().is_some()).await {
@@ -89,10 +94,10 @@ pub(super) async fn audit_archive(copier: Arc<Copier>) {
             copier.until_copying().await;
             continue;
         };
-        let mut outcome = check(&copier, &claim, audit.take()).await;
+        let mut outcome = check(&copier, &claim, audit.take(), &mut reading).await;
         // A newer backup may have let the files expire that it was going by.
         if outcome.is_err() {
-            outcome = check(&copier, &claim, None).await;
+            outcome = check(&copier, &claim, None, &mut reading).await;
         }
         match outcome {
             Ok(passed) => audit = Some(passed),
@@ -101,7 +106,12 @@ pub(super) async fn audit_archive(copier: Arc<Copier>) {
     }
 }
 
-async fn check(copier: &Copier, claim: &Claim, earlier: Option<Audit>) -> Result<Audit> {
+async fn check(
+    copier: &Copier,
+    claim: &Claim,
+    earlier: Option<Audit>,
+    reading: &mut Reading,
+) -> Result<Audit> {
     let store = copier.store(&claim.url).await?;
     let latest = BackupName::latest_in(&store).await?.filter(|it| it.index >= claim.next.since);
     let latest = latest.ok_or_else(|| store.vanished(LATEST))?;
@@ -109,8 +119,7 @@ async fn check(copier: &Copier, claim: &Claim, earlier: Option<Audit>) -> Result
         Some(audit) => audit,
         None => {
             let found = search(copier, &store).await?;
-            let (first_files, next_reading) = (found.files.len(), Instant::now());
-            Audit { latest, found, turn: 0, first_files, files_read: [0; 2], next_reading }
+            Audit { latest, first_files: found.files.len(), found, turn: 0 }
         }
     };
     let found = &mut audit.found;
@@ -126,16 +135,16 @@ async fn check(copier: &Copier, claim: &Claim, earlier: Option<Audit>) -> Result
     if let Some(name) = store.any_absent(names).await? {
         return Err(store.vanished(&name));
     }
-    if Instant::now() >= audit.next_reading {
+    if Instant::now() >= reading.due {
         let (kinds, mut bytes) = (found.files.split_at(audit.first_files), 0);
-        for (files, read) in <[_; 2]>::from(kinds).into_iter().zip(&mut audit.files_read) {
+        for (files, place) in <[_; 2]>::from(kinds).into_iter().zip(&mut reading.places) {
             if !files.is_empty() {
-                *read = *read % files.len() + 1;
-                bytes += store.get(&files[*read - 1]).await?.len();
+                *place %= files.len();
+                bytes += store.get(&files[*place]).await?.len();
+                *place += 1;
             }
         }
-        audit.next_reading =
-            Instant::now() + Duration::from_secs_f64(bytes as f64 / READ_BYTES_A_SECOND);
+        reading.due = Instant::now() + Duration::from_secs_f64(bytes as f64 / READ_BYTES_A_SECOND);
     }
     Ok(audit)
 }
