@@ -1,8 +1,10 @@
 #!/usr/bin/env python3
 # Runs only when named.
 # Racy: it depends on how large the last checkpoint got.
-"""Three nodes on disks of 230 MiB take sightings of 1.5 s among new text ids, until the disks refuse. Then nothing is sent for
-70 s (700 epochs), so every sighting has lapsed and all promised history has passed. One tiny batch should now be taken.
+"""Input stays refused on disks that history has filled, after that history has expired.
+
+Three nodes on disks of 230 MiB take sightings of 1.5 s among new text ids, until the disks refuse. Then nothing is sent
+for 55 s, so every sighting has lapsed and all promised history has passed. One tiny batch should now be taken.
 If not, the disks are grown to show how small the next checkpoint is. With --control the disks have 400 MiB."""
 
 import random
@@ -10,7 +12,7 @@ import sys
 import time
 
 from fraud_kit import now_ms, stamp
-from harness import run, verdict, within
+from harness import run, verdict
 from limits_kit import OnVolumes
 
 DISK = 400 if "--control" in sys.argv else 230
@@ -37,4 +39,4 @@ with OnVolumes(3, 1024, "--workers", "3", "--ids", "text", every="100ms", thread
             cluster.takes("flags", "account,value\nq,true\n")
             time.sleep(0.5)
         later = cluster.any_status()["checkpoint"]
-verdict(is_taken, f"taken: {is_taken}; checkpoint {status['checkpoint']}, once grown {later}; {cluster.refusal * (not is_taken)}")
+verdict(is_taken, f"taken: {is_taken}; checkpoint {status['checkpoint']}, once grown {later}")
