@@ -32,11 +32,15 @@ def a_year_ahead(tmp_path, monkeypatch):
     return switch
 
 
-def step_unseen(site: Site, step_the_clock: Callable[[], None]) -> None:
-    """A node that ran through a leap would keep its own time."""
+def leap_unseen(site: Site, switch: Path) -> None:
+    """A node that ran through the leap would keep its own time."""
     site.kill(0)
-    step_the_clock()
+    switch.touch()
     site.start(0)
+
+
+def confirm_the_clock(site: Site) -> None:
+    site.client().close(site.status()["open_epoch"], at="now")
 
 
 def days_of_backups(folder):
@@ -53,10 +57,11 @@ def test_the_latest_backup_is_the_last_in_the_log_though_the_clocks_were_set_bac
     old, url = sites(nodes=1), folder.as_uri()
     old.pass_epochs(1)
     old.back_up(url)
-    step_unseen(old, a_year_ahead.touch)
+    leap_unseen(old, a_year_ahead)
     eventually(lambda: old.back_up(url) and days_of_backups(folder)[-1] == 365)
-    step_unseen(old, a_year_ahead.unlink)
+    a_year_ahead.unlink()
     eventually(lambda: old.back_up(url) and days_of_backups(folder)[-1] == 0)
+    confirm_the_clock(old)
     [last] = old.pass_epochs(1)
     old.back_up(url)
     sites(nodes=1, empty=True).restore(url, last)
@@ -66,10 +71,11 @@ def test_a_clock_that_jumps_expires_nothing(a_year_ahead, sites, folder):
     old = sites("--archive", folder.as_uri(), "--backup-every", "1s", nodes=1)
     first, _ = old.pass_epochs(2)
     before = set(folder.glob("*/backups/*"))
-    step_unseen(old, a_year_ahead.touch)
+    leap_unseen(old, a_year_ahead)
     eventually(lambda: days_of_backups(folder).count(365) >= 3, 30)
-    step_unseen(old, a_year_ahead.unlink)
+    a_year_ahead.unlink()
     eventually(lambda: days_of_backups(folder)[-2:] == [0, 0])
+    confirm_the_clock(old)
     old.await_archive(last := old.pass_epochs(1)[0])
     assert min(before).exists()
     sites(nodes=1, empty=True).restore(folder.as_uri(), last)
