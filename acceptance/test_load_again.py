@@ -74,7 +74,7 @@ def test_events_that_are_known_only_by_their_sightings_are_refused_once_a_pair_h
     unlink(node)
     node.refuse("events/monday.csv", "events", *mapping)
     node.write("events/tuesday.csv", "payment,customer,device\n2,7,9\n")
-    node.refuse("events/tuesday.csv", "events", *mapping)
+    node.refuse("events/monday.csv and events/tuesday.csv give the same sightings", "events", *mapping)
     node.load("events/tuesday.csv", *mapping, "--tag", "again")
     assert pairs(node, "sightings") == [(7, 9)]
 

@@ -30,7 +30,8 @@ quarter over one, or have an election or a new generation. A guard for 128 machi
 is new.
 
 **What failed.** Second readers found the median alone less strict, since a seed could be any amount late. They asked
-for the bounds on each seed and for the table above, and had the guard for two replicas put back. They did not read the
-result.
+for the bounds on each seed and for the table above, and had the guard for two replicas put back. A third found the
+medians as strict as the old bounds or stricter, and a single seed looser. To be as strict in that too, seed 0 would
+have to meet its old bounds again, which is left to do.
 
 **Tests.** `crates/sim/tests/latency.rs`.

@@ -12,5 +12,8 @@ so no earlier load is applied again.
 
 **Cost.** Such a file is read once more, and a copy in another format is applied again.
 
+**What failed.** An independent test of the fix had two such files in a folder. The error named only the old one, and
+its advice then skipped the new one. It now names both.
+
 **Tests.** `test_a_later_event_of_an_unlinked_pair_links_it_again_and_an_old_one_does_not` and
 `test_events_that_release_0_6_recorded_are_still_known`.

@@ -52,6 +52,10 @@ pub(crate) struct ClockWatch {
     vouched: Option<Timestamp>,
     /// The like of `reached` from before the last leap. A clock that returns to it has been set right.
     before_leap: Option<(Timestamp, Duration)>,
+    /// The like of `shown` from before the clocks stepped back. That step may have been the mistake.
+    before_step: Option<(Timestamp, Duration)>,
+    /// The latest time at which any epoch has closed.
+    latest_close: Option<Timestamp>,
     /// How far this node's clock fell behind the expected time, and when.
     set_back: Option<(Duration, Duration)>,
 }
@@ -100,6 +104,13 @@ impl ClockWatch {
             // The cluster's own time is made of what the nodes expect, so to step back to it would slow it.
             Some(_) => is_later && departure.is_some(),
         };
+        if follows && !is_later && self.is_fresh {
+            let before = self.before_step.map(|it| run_on(it, now));
+            self.before_step = before.max(expected).map(|time| (time, now));
+        }
+        // An operator who sets the time back says that the step was right.
+        self.latest_close = self.latest_close.max(last_close);
+        self.before_step.take_if(|_| last_close < self.latest_close);
         if !self.is_fresh || !self.has_seen_vouched && is_later || follows {
             let time = self.logged.map(|(doubt, _)| doubt.expected()).or(trusted);
             self.shown = time.map(|time| (time, now));
@@ -154,6 +165,12 @@ impl ClockWatch {
     /// Whether a clock that reads so is behind a time that a majority has already vouched for.
     pub fn is_surely_slow(&self, reading: Timestamp) -> bool {
         Some(reading + CLOCKS_DOUBTED_BEYOND) < self.vouched
+    }
+
+    /// Whether the `agreed` time is what it would be, had the clocks never stepped back.
+    pub fn undoes_a_step(&self, agreed: Timestamp, now: Duration) -> bool {
+        let before = self.before_step.map(|it| run_on(it, now));
+        before.is_some_and(|it| it.since(agreed).max(agreed.since(it)) < CLOCKS_DOUBTED_BEYOND / 2)
     }
 
     /// Whether only another node could tell if the `agreed` time is a leap, or follows an outage.

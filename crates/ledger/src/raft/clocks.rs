@@ -161,7 +161,8 @@ impl Clocks {
         let time = reached_by_majority(votes.iter().copied(), membership)?;
         let agreeing = votes.iter().filter(|it| is_near(it.0, time)).map(|it| it.1).collect();
         // The nodes may have come to expect what slow clocks showed. To leap from that is to be set right.
-        (membership.is_quorum(&agreeing) && !watch.is_surely_slow(time)).then_some(time)
+        let is_set_right = watch.is_surely_slow(time) || watch.undoes_a_step(self.time(now)?, now);
+        (membership.is_quorum(&agreeing) && !is_set_right).then_some(time)
     }
 
     /// There is none until a majority has been heard from, or while it may be too early.

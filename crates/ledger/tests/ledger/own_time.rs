@@ -172,6 +172,19 @@ fn the_time_catches_up_when_clocks_that_were_believed_to_have_stepped_back_are_s
 }
 
 #[test]
+fn the_time_catches_up_though_the_slow_clocks_had_passed_the_last_close() {
+    for seed in 0..6 {
+        let mut world = timed(3, seed);
+        set_clocks(&mut world, &[0, 1, 2], ORIGIN - seconds(40));
+        world.run_for(seconds([22, 50, 200][seed as usize % 3]));
+        set_clocks(&mut world, &[0, 1, 2], ORIGIN);
+        world.run_for(seconds(16));
+        assert_last_close_is_recent(&world, 2);
+        assert_eq!(warning(&world, 2), "", "seed {seed}");
+    }
+}
+
+#[test]
 fn a_leap_is_not_believed_after_a_slow_clock_or_after_restarts_beside_a_fast_one() {
     for seed in 0..12 {
         let mut world = timed(3, seed);

@@ -113,6 +113,15 @@ pub async fn refuse_undone(
         if !effect.would_change(held, now) {
             return Ok(());
         }
+        if asked[effect.file] == Asked::All {
+            let twins = alike.iter().filter(|it| Some(it.0) == former(effect.file).map(|it| it.0));
+            let twins = Vec::from_iter(twins.map(|it| files[it.1].path.display().to_string()));
+            bail!(
+                "{} give the same sightings, and only one of them was ever applied; load each that may be new \
+                 by itself with a new `--tag`, and only then give `--skip-loaded`",
+                twins.join(" and ")
+            );
+        }
         // A second removal may end a link that the first rightly left, so such a pair must also have changed since.
         let mut doubt = "";
         if !effect.clears {
