@@ -28,3 +28,7 @@ is made soon after an unlink is now left out, as it always was cleared in a back
 `test_a_link_that_reaches_kafka_after_its_unlink_was_applied_is_left_out`,
 `test_an_unlink_waits_for_a_stopped_connector_to_see_it_if_its_link_is_behind_a_later_one`, and
 `reproductions/fixed/kafka_link_waits_for_its_later_unlink.py`.
+
+**The script once failed by chance.** When topics of one partition came to need `--clocks-agree`, its connector stopped
+at the first unlink. The script did not notice, and passed unless the first link had already been applied. It now gives
+that option, and fails if the connector stops.

@@ -17,7 +17,7 @@ from kafka_harness import CONTROL, Cluster, Topic, running_broker
 
 with running_broker() as broker, Cluster(every="200ms") as cluster:
     links, unlinks = [Topic(broker, cluster, it) for it in ("links", "unlinks")]
-    links.connect("--also", "unlinks=unlinks")
+    links.connect("--also", "unlinks=unlinks", "--clocks-agree")
     links.drain()
     with contextlib.closing(kafka.KafkaProducer(bootstrap_servers=broker.address, linger_ms=50)) as producer:
         for account in range(1, 11):
@@ -31,7 +31,7 @@ with running_broker() as broker, Cluster(every="200ms") as cluster:
             assert link.get().timestamp < unlink.get().timestamp
             time.sleep(0.5)
     links.write([b"800,900,1"])
-    links.drain()
+    assert (stop := links.drain()) is None, stop
     left = [it for it in cluster.export("links") if it[1] == "100"]
 
 verdict(not left, f"{len(left)} of 10 links outlived an unlink with a later timestamp")
