@@ -43,6 +43,12 @@ impl Member {
         }
     }
 
+    /// The id counts only if the role is that of an account.
+    #[inline]
+    pub fn with(id: u64, tree: u32, role: u32) -> Self {
+        Self { id: id * u64::from(role != Self::NOBODY), tree, role }
+    }
+
     #[inline]
     pub fn now(shard: &Shard, slot: Slot) -> Self {
         if slot == 0 { Self::default() } else { Self::of(shard.forest.graph().at(slot)) }

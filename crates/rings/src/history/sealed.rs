@@ -53,7 +53,7 @@ pub struct Overwritten(Option<[FixedBitSet; 3]>);
 
 impl OldFacts {
     pub fn new(comparison: &Comparison) -> Option<Self> {
-        let Comparison { changes: Changes { nodes, .. }, journal, shard } = comparison;
+        let Comparison { changes: Changes { slots, nodes, .. }, journal, shard } = comparison;
         let count = journal.added.start;
         if comparison.changed_slots() == 0
             && nodes.is_empty()
@@ -61,16 +61,11 @@ impl OldFacts {
         {
             return None;
         }
-        let slots = comparison.slots().flatten();
-        let changed =
-            slots.clone().filter(|(_, old, new)| (old.tree, old.role) != (new.tree, new.role));
-        let left =
-            slots.filter(|(_, old, new)| old.account().is_some_and(|it| Some(it) != new.account()));
         let nodes = nodes.iter().map(|it| (u64::from(it.0.0), it.1.encode()));
         Some(Self {
             count,
-            standings: Table::new(changed.map(|it| [it.0, it.1.tree, it.1.role].map(u64::from))),
-            accounts: Table::new(left.map(|it| [it.0.into(), it.1.id])),
+            standings: Table::new(slots.standings()),
+            accounts: Table::new(slots.accounts()),
             nexts: Table::new(nodes.clone().filter(|it| it.1[1] == 0).map(|it| [it.0, it.1[0]])),
             rings: Table::new(nodes.filter(|it| it.1[1] > 0).map(|it| [it.0, it.1[0], it.1[1]])),
         })
