@@ -17,6 +17,9 @@ use crate::top::ToTop;
 /// A repair looks at about so many vertices in the time that a message takes.
 pub const REPAIRED_A_MESSAGE: usize = 8;
 
+/// A step starts so many steps' worth of input on its way. That is cheap, and all other workers wait for it.
+const DISPATCHED: usize = 8;
+
 /// The links of so many vertices that have moved are fetched together.
 const LEAVING: usize = 16;
 
@@ -45,24 +48,22 @@ impl Apply {
     /// Starts some input on its way while the epoch opens, so that it is at the owners when this phase begins. A change
     /// to a hub waits, since its row would name a home that may be about to go.
     pub fn dispatch_ahead(&mut self, cx: &Context) -> Vec<Message> {
-        let (hubs, mut out) = (&cx.shard.hubs, Vec::new());
-        let mut changes =
-            Vec::from_iter(self.changes.drain(..cx.limits.step.min(self.changes.len())));
+        let (hubs, mut out, mut changes) = (&cx.shard.hubs, Vec::new(), self.next_changes(cx));
         let names_a_hub = |it: &mut Change| hubs.home(it.from).or(hubs.home(it.to)).is_some();
         self.for_hubs.extend(changes.extract_if(.., names_a_hub));
         route::dispatch(changes, hubs, &mut out);
         out
     }
 
+    fn next_changes(&mut self, cx: &Context) -> Vec<Change> {
+        self.changes.drain(..self.changes.len().min(DISPATCHED * cx.limits.step)).collect()
+    }
+
     fn dispatch(&mut self, cx: &Context, out: &mut Vec<Message>) {
         let (step, hubs) = (cx.limits.step, &cx.shard.hubs);
         take(&mut self.for_hubs).into_iter().rev().for_each(|it| self.changes.push_front(it));
         if !self.changes.is_empty() {
-            route::dispatch(
-                self.changes.drain(..step.min(self.changes.len())).collect(),
-                hubs,
-                out,
-            );
+            route::dispatch(self.next_changes(cx), hubs, out);
         }
         let corrections = self.corrections.drain(..step.min(self.corrections.len()));
         out.extend(corrections.map(|((a, b), delta)| route::start(hubs.row(a, b, delta))));

@@ -1,8 +1,11 @@
 //! The turn that opens an epoch, while no row is on its way. It frees unused accounts, and moves small open trees to a
 //! neighbour's shard, so that the top does not grow for ever. No answer depends on it.
 //!
-//! Only homes change here, and nobody repairs. The links follow in the next turn, as rows.
+//! The turn only decides and tells, and changes nothing that a journal notes. So the last epoch's can be sealed meanwhile,
+//! and nobody waits for that. Each worker [carries out](Open::carry_out) what it has decided and heard before it looks at
+//! the epoch's first row. The links then follow, as rows.
 
+use std::mem::take;
 use std::ops::Range;
 
 use crate::change::mix;
@@ -10,6 +13,7 @@ use crate::directory::PREFETCHED;
 use crate::forest::Tier;
 use crate::graph::{Graph, Vertex};
 use crate::ids::{Home, Slot};
+use crate::look_up::Ring;
 use crate::message::{Arrival, Message};
 use crate::phase::{Context, Phase};
 use crate::shard::Witness;
@@ -21,18 +25,69 @@ const EFFORT: u64 = 4;
 /// So many trees are swept together.
 const TREES: usize = 256;
 
+/// A worker with more than so many steps' worth of vertices to free seals first, since both take much memory.
+const FREED_WHILE_SEALING: usize = 64;
+
 #[derive(Default)]
 pub struct Open {
+    /// The vertices and the trees that have yet to be looked at.
     emptied: Vec<Slot>,
-    /// The trees that the sweep has yet to look at.
     unswept: Range<u32>,
-    /// The vertices whose home has changed, and whose links are still here.
-    leaving: Vec<Slot>,
+    /// What has been decided here: whether to close seams, which vertices to free, and which get another home.
+    closes_seams: bool,
+    unused: Vec<Slot>,
+    moves: Vec<(Slot, Home)>,
+    /// What it has heard: as an owner, as a new home, and of all its copies that have another home.
+    departures: Vec<(u64, Option<Home>)>,
+    arrivals: Vec<(u64, Ring)>,
+    homes: Vec<(u64, Home)>,
+}
+
+/// Takes up to so many from the end of a list, and shows them to `each`. Returns how many.
+fn take_last<T>(list: &mut Vec<T>, most: usize, each: impl FnOnce(&[T])) -> usize {
+    let rest = list.len().saturating_sub(most);
+    each(&list[rest..]);
+    list.drain(rest..).len()
 }
 
 impl Open {
-    pub fn take_leaving(&mut self) -> Vec<Slot> {
-        std::mem::take(&mut self.leaving)
+    /// Whether the last epoch's journal may be sealed after this turn, and not before it.
+    pub fn can_go_first(cx: &Context) -> bool {
+        !cx.is_short_of_memory && cx.shard.emptied().len() <= FREED_WHILE_SEALING * cx.limits.step
+    }
+
+    pub fn has_any_to_carry_out(&self) -> bool {
+        let heard = self.departures.len() + self.arrivals.len() + self.homes.len();
+        self.closes_seams || self.unused.len() + self.moves.len() + heard > 0
+    }
+
+    /// Does a step's worth of what has been decided, once the turn is over and the epoch has its journal. The vertices
+    /// that get another home are added to `leaving`.
+    pub fn carry_out(&mut self, cx: &mut Context, leaving: &mut Vec<Slot>) {
+        let (shard, journal, mut room) = (&mut cx.shard, cx.history.journal(), cx.limits.step);
+        if take(&mut self.closes_seams) {
+            shard.forest.close_seams(cx.limits.sweep, cx.epoch.0, journal);
+        }
+        room -= take_last(&mut self.unused, room, |slots| shard.free(slots, journal));
+        room -= take_last(&mut self.moves, room, |moves| {
+            shard.rehome_slots(moves, journal);
+            leaving.extend(moves.iter().map(|it| it.0));
+        });
+        room -= take_last(&mut self.departures, room, |all| {
+            for group in all.chunks(PREFETCHED) {
+                let freed = group.iter().filter(|it| it.1.is_none());
+                shard.directory.prefetch(group.iter().map(|it| it.0));
+                shard.directory.prefetch_to_free(freed.map(|it| it.0));
+                for &(account, home) in group {
+                    journal.departure(account, shard.directory.leave(account, home));
+                }
+            }
+        });
+        take(&mut self.arrivals).into_iter().for_each(|it| journal.arrival(it.0, it.1));
+        take_last(&mut self.homes, room, |homes| shard.rehome(homes, journal));
+        if !self.has_any_to_carry_out() {
+            *self = Self::default();
+        }
     }
 
     /// Offers a move to some more trees. Returns how many messages' worth that was.
@@ -70,9 +125,8 @@ impl Open {
             out.push(Message::Left { account, home: Some(home) });
             let others = cx.shard.ghosts(slot).filter(|&it| it != home);
             out.extend(others.map(|to| Message::Rehome { to, account, home }));
-            cx.shard.rehome_slot(slot, home, cx.history.journal());
             accounts.push(account);
-            self.leaving.push(slot);
+            self.moves.push((slot, home));
         }
         if !accounts.is_empty() {
             out.push(Message::Arrive(home, Box::new(Arrival { ring, accounts })));
@@ -110,43 +164,31 @@ impl Phase for Open {
             let (sweep, trees) = (cx.limits.sweep as u64, cx.shard.forest.trees(Tier::Lower).len());
             let bound = |turn: u64| (trees as u64 * turn / sweep) as u32;
             self.unswept = bound(cx.epoch.0 % sweep)..bound(cx.epoch.0 % sweep + 1);
-            cx.shard.forest.close_seams(cx.limits.sweep, cx.epoch.0, cx.history.journal());
+            self.closes_seams = true;
         }
     }
 
     fn work(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> Option<usize> {
         if !self.emptied.is_empty() {
-            let rest = self.emptied.len().saturating_sub(cx.limits.step.min(256));
-            cx.shard.free(&self.emptied[rest..], cx.history.journal(), out);
-            return Some(self.emptied.drain(rest..).len());
+            let give_up = |slots: &[Slot]| cx.shard.give_up(slots, &mut self.unused, out);
+            return Some(take_last(&mut self.emptied, cx.limits.step.min(256), give_up));
         }
         (!self.unswept.is_empty()).then(|| self.sweep(cx, out))
     }
 
     fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, _: &mut Vec<Message>) {
-        let (shard, journal) = (&mut cx.shard, cx.history.journal());
-        let (mut departures, mut homes) = (Vec::new(), Vec::new());
+        let me = cx.shard.me();
         for message in messages {
             match message {
-                Message::Left { account, home } => departures.push((account, home)),
-                Message::Rehome { account, home, .. } => homes.push((account, home)),
+                Message::Left { account, home } => self.departures.push((account, home)),
+                Message::Rehome { account, home, .. } => self.homes.push((account, home)),
                 Message::Arrive(_, arrival) => {
-                    arrival.accounts.iter().for_each(|&it| journal.arrival(it, arrival.ring));
-                    homes.extend(arrival.accounts.iter().map(|&it| (it, shard.me())));
+                    self.arrivals.extend(arrival.accounts.iter().map(|&it| (it, arrival.ring)));
+                    self.homes.extend(arrival.accounts.iter().map(|&it| (it, me)));
                 }
-                Message::Hub { account, home, .. } => shard.hubs.set(account, home),
+                Message::Hub { account, home, .. } => cx.shard.hubs.set(account, home),
                 _ => unreachable!("no row is on its way as an epoch opens"),
             }
         }
-        for group in departures.chunks(PREFETCHED) {
-            shard.directory.prefetch(group.iter().map(|it| it.0));
-            shard
-                .directory
-                .prefetch_to_free(group.iter().filter(|it| it.1.is_none()).map(|it| it.0));
-            for &(account, home) in group {
-                journal.departure(account, shard.directory.leave(account, home));
-            }
-        }
-        shard.rehome(&homes, journal);
     }
 }

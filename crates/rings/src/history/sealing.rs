@@ -41,7 +41,7 @@ pub(super) struct Sealed {
     pub logs: Option<Logs>,
 }
 
-fn is_long(journal: &Journal, limits: &Limits) -> bool {
+pub(super) fn is_long(journal: &Journal, limits: &Limits) -> bool {
     journal.slots.len() + journal.nodes.len() > limits.step
 }
 
@@ -62,6 +62,11 @@ impl Sealing {
         };
         self.slots = Some((journal.epoch, slots));
         self.newcomers.is_none()
+    }
+
+    /// Whether a step has been taken, and the last has not.
+    pub fn has_begun(&self) -> bool {
+        self.done.is_some()
     }
 
     /// Takes the next step, or all of them if the journal is short.

@@ -1,5 +1,6 @@
 //! Frees a shard's accounts and gives them other homes, while no row is on its way, and then sends their links after them.
 
+use fixedbitset::FixedBitSet;
 use smallvec::SmallVec;
 
 use super::{Derived, Shard, Witness};
@@ -9,36 +10,42 @@ use crate::ids::{Home, Slot};
 use crate::message::{Message, Row};
 
 impl Shard<'_> {
-    /// Returns the vertices that the last epoch may have left unused.
+    /// Returns the vertices that the last epoch may have left unused, each once.
     pub fn begin_epoch(&mut self) -> Vec<Slot> {
         let Derived { slots, sharing, counts, .. } = &mut *self.derived;
         sharing.begin_epoch();
         (*counts, slots.made) = Default::default();
-        std::mem::take(&mut slots.emptied)
+        let mut emptied = std::mem::take(&mut slots.emptied);
+        let mut seen = FixedBitSet::with_capacity(emptied.iter().max().map_or(0, |&it| it as usize + 1));
+        emptied.retain(|&it| !seen.put(it as usize));
+        emptied
     }
 
-    /// Frees those of these vertices that have no link and no ghost.
-    pub fn free(&mut self, slots: &[Slot], witness: &mut impl Witness, out: &mut Vec<Message>) {
+    /// Lists those of these vertices that have no link and no ghost, and tells others that they are about to be freed.
+    pub fn give_up(&mut self, slots: &[Slot], unused: &mut Vec<Slot>, out: &mut Vec<Message>) {
+        slots.iter().for_each(|&it| self.forest.graph().prefetch_vertex(it));
+        for &slot in slots {
+            let vertex = *self.forest.graph().at(slot);
+            if vertex.has_ends() || vertex.is_linked() || vertex.is(Vertex::FREE | Vertex::SPARE) {
+                continue;
+            }
+            unused.push(slot);
+            if vertex.home().is_none() {
+                out.push(Message::Left { account: vertex.id, home: None });
+            }
+            if vertex.is(Vertex::HUB) {
+                self.announce_hub(vertex.id, None, out);
+            }
+        }
+    }
+
+    /// Frees vertices that have been given up.
+    pub fn free(&mut self, slots: &[Slot], witness: &mut impl Witness) {
         for group in slots.chunks(GROUP) {
             let graph = self.forest.graph();
-            tidewater_dataflow::prefetch(group.iter().map(|&it| graph.at(it)));
+            group.iter().for_each(|&it| graph.prefetch_vertex(it));
             group.iter().for_each(|&it| self.prefetch_slot(graph.at(it).id));
-            for &slot in group {
-                let vertex = *self.forest.graph().at(slot);
-                if vertex.has_ends()
-                    || vertex.is_linked()
-                    || vertex.is(Vertex::FREE | Vertex::SPARE)
-                {
-                    continue;
-                }
-                self.derived.slots.free(&mut self.forest, slot, witness);
-                if vertex.home().is_none() {
-                    out.push(Message::Left { account: vertex.id, home: None });
-                }
-                if vertex.is(Vertex::HUB) {
-                    self.announce_hub(vertex.id, None, out);
-                }
-            }
+            group.iter().for_each(|&it| self.derived.slots.free(&mut self.forest, it, witness));
         }
     }
 
@@ -53,7 +60,16 @@ impl Shard<'_> {
         }
     }
 
-    pub fn rehome_slot(&mut self, slot: Slot, home: Home, witness: &mut impl Witness) {
+    /// The same, for vertices that are here.
+    pub fn rehome_slots(&mut self, homes: &[(Slot, Home)], witness: &mut impl Witness) {
+        for group in homes.chunks(GROUP) {
+            let slots = group.iter().map(|it| it.0);
+            self.derived.sharing.prefetch_all(&self.forest, &self.ghosts, slots);
+            group.iter().for_each(|&(slot, home)| self.rehome_slot(slot, home, witness));
+        }
+    }
+
+    fn rehome_slot(&mut self, slot: Slot, home: Home, witness: &mut impl Witness) {
         let Derived { slots, sharing, .. } = &mut *self.derived;
         let home = Some(home).filter(|&it| it != self.saved.me);
         sharing.rehome((&mut self.forest, &mut self.ghosts), slot, home, witness);
