@@ -34,6 +34,8 @@ pub struct Apply {
     for_hubs: Vec<Change>,
     /// Whether so much more will come that a repair should wait.
     pub defers_repairs: bool,
+    /// Whether the epoch has yet to close, so that more hops cost no time.
+    pub is_early: bool,
     /// It is offered the rows of new accounts, while the epoch's input comes.
     pub loading: Option<Loading>,
     /// For the top.
@@ -76,7 +78,10 @@ impl Apply {
     /// Returns whether the repair has finished. The more is waiting for it, the further it goes.
     fn repair(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> bool {
         let budget = REPAIRED_A_MESSAGE * (cx.limits.step + self.waiting());
-        cx.shard.repair(budget, cx.history.journal(), (out, &mut self.reports))
+        cx.shard.ask_from(cx.limits.asks_from(self.is_early));
+        let has_finished = cx.shard.repair(budget, cx.history.journal(), (out, &mut self.reports));
+        cx.shard.send_questions(out);
+        has_finished
     }
 }
 
@@ -90,13 +95,15 @@ impl Phase for Apply {
     }
 
     fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, out: &mut Vec<Message>) {
-        let (mut for_far_ends, mut for_keys) = (Vec::new(), Vec::new());
+        let (mut for_far_ends, mut for_keys, mut questions) = <(Vec<_>, Vec<_>, Vec<_>)>::default();
         for message in messages {
             match message {
                 Message::AskFar(row) => for_far_ends.push(row),
                 Message::AskKey(row) => for_keys.push(row),
                 Message::Apply(_, row) => self.rows.push(row),
                 Message::Ghost { account, old, new, .. } => self.labels.push((account, old, new)),
+                Message::Question { account, from, slot, .. } => questions.push((account, from, slot)),
+                Message::Answer { slot, class, .. } => cx.shard.hear_answer(slot, class),
                 Message::Hub { account, home, .. } => {
                     cx.shard.hubs.set(account, home);
                     self.hubs.extend((home == Some(cx.shard.me())).then_some(account));
@@ -104,6 +111,7 @@ impl Phase for Apply {
                 _ => unreachable!("homes change only as an epoch opens"),
             }
         }
+        cx.shard.answer(&questions, out);
         let (directory, hubs) = (&mut cx.shard.directory, &cx.shard.hubs);
         let sets_aside =
             |pair, delta| self.loading.as_mut().is_some_and(|it| it.takes(pair, delta));

@@ -86,6 +86,11 @@ impl Default for Limits {
 }
 
 impl Limits {
+    /// After the close, only a repair that has moved so many shared vertices asks for its new labels' classes.
+    pub(crate) fn asks_from(&self, is_early: bool) -> usize {
+        if is_early { 0 } else { self.step / 4 }
+    }
+
     /// Random limits, so low that a graph of a few dozen accounts takes every path. For tests.
     pub fn tiny(random: &mut fastrand::Rng) -> Self {
         let mut one_of = |choices: &[u32]| choices[random.usize(..choices.len())];

@@ -8,7 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_dataflow::{Record, Router, WorkerId, varint};
 
 use crate::id_pair;
-use crate::ids::{Home, Label, Port, worker};
+use crate::ids::{Home, Label, Port, Slot, worker};
 use crate::look_up::Ring;
 
 /// A message that says where it goes.
@@ -46,6 +46,10 @@ pub enum Message {
     Apply(Home, Row),
     /// To an account's home: one of its ghosts had the label `old`, and now has the port `new`.
     Ghost { to: Home, account: u64, old: Label, new: Port },
+    /// To an account's home, from a worker that has its ghost in `slot`: which class should that one's label have?
+    Question { to: Home, account: u64, from: Home, slot: Slot },
+    /// Back to that worker.
+    Answer { to: Home, slot: Slot, class: u32 },
     /// To an account's owner, as an epoch opens: it has moved to that home, or has been freed.
     Left { account: u64, home: Option<Home> },
     /// To a worker that has a ghost of the account, as an epoch opens.
@@ -72,6 +76,8 @@ impl Routed for Message {
             | Self::Left { account, .. } => router.worker_for(&account),
             Self::Apply(to, _)
             | Self::Ghost { to, .. }
+            | Self::Question { to, .. }
+            | Self::Answer { to, .. }
             | Self::Rehome { to, .. }
             | Self::Arrive(to, _)
             | Self::Hub { to, .. } => worker(to),
@@ -88,6 +94,8 @@ const LEFT: u64 = 1;
 const REHOME: u64 = 2;
 const ARRIVE: u64 = 3;
 const HUB: u64 = 4;
+const QUESTION: u64 = 5;
+const ANSWER: u64 = 6;
 
 #[inline]
 fn number_of(home: Option<Home>) -> u32 {
@@ -137,6 +145,10 @@ impl BorshSerialize for Message {
             Self::Ghost { account, old, new, .. } => {
                 head(account, old.packed(), GHOST).and_then(|()| varint::write(&new.0, writer))
             }
+            Self::Question { account, from, slot, .. } => {
+                head(account, u64::from(slot) << Home::BITS | u64::from(from), QUESTION)
+            }
+            Self::Answer { slot, class, .. } => head(slot.into(), class.into(), ANSWER),
             Self::Left { account, home } => head(account, number_of(home).into(), LEFT),
             Self::Rehome { account, home, .. } => head(account, home.into(), REHOME),
             Self::Arrive(_, ref it) => head(0, 0, ARRIVE).and_then(|()| it.serialize(writer)),
@@ -158,6 +170,11 @@ impl BorshDeserialize for Message {
                 let (old, new) = (Label::unpack(number), Port(varint::read(reader)?));
                 Self::Ghost { to, account, old, new }
             }
+            (_, QUESTION) => {
+                let (from, slot) = (number as Home, (number >> Home::BITS) as Slot);
+                Self::Question { to, account, from, slot }
+            }
+            (_, ANSWER) => Self::Answer { to, slot: account as Slot, class: number as u32 },
             (_, LEFT) => Self::Left { account, home: home_of(number as u32) },
             (_, REHOME) => Self::Rehome { to, account, home: number as Home },
             (_, ARRIVE) => Self::Arrive(to, BorshDeserialize::deserialize_reader(reader)?),
@@ -191,6 +208,8 @@ mod tests {
                     old: Label::from_bits(any()),
                     new: Port(any() as u32),
                 },
+                Message::Question { to, account, from: any() as Home, slot: any() as Slot },
+                Message::Answer { to, slot: any() as Slot, class: any() as u32 },
                 Message::Left { account, home },
                 Message::Rehome { to, account, home: any() as Home },
                 Message::Arrive(to, Box::new(arrival)),

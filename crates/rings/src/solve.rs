@@ -12,7 +12,7 @@ use tidewater_dataflow::{Router, WorkerId, varint};
 
 use crate::apply::REPAIRED_A_MESSAGE;
 use crate::balance::Crowded;
-use crate::ids::{Home, Label, Port, TOP, worker};
+use crate::ids::{Home, Label, Port, Slot, TOP, worker};
 use crate::map::Map;
 use crate::middle::Out;
 use crate::middles::Middles;
@@ -44,6 +44,8 @@ enum Contents {
     Verdicts(Vec<FromTop>),
     /// Between middles. See [`Out::labels`].
     Labels(Vec<(Label, Label, Port)>),
+    Questions(Vec<(Label, Slot)>),
+    Answers(Vec<(Slot, u32)>),
     /// To the top, and to a middle from the level above.
     Upward(Vec<ToTop>),
     Downward(Vec<FromTop>),
@@ -124,6 +126,19 @@ impl Gathered {
     }
 }
 
+/// Sends each middle of a level its share of a list, in order.
+fn send_across<T: Copy>(
+    mut list: Vec<(Home, T)>,
+    wrap: fn(Vec<T>) -> Contents,
+    level: Middles,
+    outbox: &mut Outbox,
+) {
+    list.sort_by_key(|it| it.0);
+    for share in list.chunk_by(|a, b| a.0 == b.0) {
+        outbox.push((level.worker(share[0].0), wrap(share.iter().map(|it| it.1).collect())));
+    }
+}
+
 impl Solve {
     /// Call it as the epoch opens.
     pub fn open(&mut self, cx: &mut Context) {
@@ -167,6 +182,10 @@ impl Solve {
         match contents {
             Contents::Reports(reports) => middle.unwrap().hear_from_below(reports),
             Contents::Labels(labels) => middle.unwrap().hear_from_middle(labels),
+            Contents::Questions(questions) => {
+                self.outbox.push((from, Contents::Answers(middle.unwrap().answer(&questions))));
+            }
+            Contents::Answers(answers) => middle.unwrap().hear_answers(answers),
             Contents::Downward(news) => {
                 middle.unwrap().hear_from_above(if from == TOP { 0 } else { sender() }, news)
             }
@@ -188,18 +207,16 @@ impl Solve {
         let Self { outbox, of_middle, .. } = self;
         let (level, below) = (middle.level(), middle.level().below(cx.middles));
         let tell = &mut |to, news| of_middle.add(to, news);
-        let has_finished = middle.work(REPAIRED_A_MESSAGE * cx.limits.step, &mut out, tell);
+        let bounds = (REPAIRED_A_MESSAGE * cx.limits.step, cx.limits.asks_from(!self.has_closed));
+        let has_finished = middle.work(bounds, &mut out, tell);
         if has_finished && self.ends == level.above().count {
             self.ends = 0;
             middle.finish(tell);
             of_middle.end(below, outbox);
         }
         of_middle.send(enough, below, outbox);
-        out.labels.sort_by_key(|it| it.0);
-        for labels in out.labels.chunk_by(|a, b| a.0 == b.0) {
-            let contents = Contents::Labels(labels.iter().map(|it| it.1).collect());
-            outbox.push((level.worker(labels[0].0), contents));
-        }
+        send_across(out.labels, Contents::Labels, level, outbox);
+        send_across(out.questions, Contents::Questions, level, outbox);
         let reaches_top = level.is_last() && !out.reports.is_empty();
         if out.has_repaired && !replace(&mut self.is_waiting, true) && !reaches_top {
             outbox.push((TOP, Contents::Upward(Vec::new())));

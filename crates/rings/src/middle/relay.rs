@@ -137,7 +137,8 @@ impl Relay {
             tree = view.forest.tree(Tier::Upper, view.forest.ring_tree(number).1);
         }
         match view.tags.port(tree) {
-            ABSENT => Some(Verdict::Ring(tree.ring())),
+            // One that is open has asked for the class of its label.
+            ABSENT => (tree.shared == 0).then(|| Verdict::Ring(tree.ring())),
             port if self.awaited.contains(port.index()) => None,
             port => view.verdicts.of(port),
         }

@@ -9,7 +9,7 @@ use super::ghost_slots::{GhostSlots, name};
 use super::relay::{Relay, View};
 use crate::fetch::{BURST, GROUP, push_if};
 use crate::forest::{Bounds, Forest, SavedForest, Tier};
-use crate::ids::{ABSENT, Home, Label, Port};
+use crate::ids::{ABSENT, Home, Label, Port, Slot};
 use crate::middles::Middles;
 use crate::numbering::{LabelColumn, SavedLabelColumn, Tags};
 use crate::shard::{GhostLabels, SavedGhostLabels, SavedVerdicts, Sharing, Verdicts};
@@ -68,6 +68,8 @@ struct Derived {
 pub struct Out {
     /// For other middles: a shard's label whose home that is, with its ghost's old label and new port.
     pub labels: Vec<(Home, (Label, Label, Port))>,
+    /// For other middles too: questions about the class beside such a label, from the ghost in some slot.
+    pub questions: Vec<(Home, (Label, Slot))>,
     pub reports: Vec<ToTop>,
     /// Whether it has repaired, and so must be told when the top has finished.
     pub has_repaired: bool,
@@ -166,10 +168,23 @@ impl Middle<'_> {
         self.derived.news.push((from, news));
     }
 
-    /// Works until the budget is spent, and returns whether nothing is left to do for now.
+    /// Returns the class for each ghost that another middle asks about.
+    pub fn answer(&self, questions: &[(Label, Slot)]) -> Vec<(Slot, u32)> {
+        let Derived { slots, sharing, .. } = &*self.derived;
+        let slots = Vec::from_iter(questions.iter().map(|it| slots.get(it.0).unwrap_or(0)));
+        let classes = slots.chunks(GROUP).flat_map(|it| sharing.classes_beside(&self.forest, it));
+        questions.iter().map(|it| it.1).zip(classes).collect()
+    }
+
+    pub fn hear_answers(&mut self, answers: Vec<(Slot, u32)>) {
+        self.derived.sharing.wishes.answers.extend(answers);
+    }
+
+    /// Works until the budget is spent, and returns whether nothing is left to do for now. A repair asks if it has moved
+    /// `asks_from` shared vertices.
     pub fn work(
         &mut self,
-        mut budget: usize,
+        (mut budget, asks_from): (usize, usize),
         out: &mut Out,
         tell: &mut impl FnMut(Home, FromTop),
     ) -> bool {
@@ -198,11 +213,16 @@ impl Middle<'_> {
                 out.labels.push((to, (name(self.names.read(), slot), old, new)));
                 push_if(&mut ghost_slots.doubted, new == ABSENT, slot);
             };
+            sharing.wishes.asks_from = asks_from;
             sharing.publish(
                 (&mut self.forest, &self.ghosts),
                 relay,
                 (&mut tell_home, &mut out.reports),
             );
+            out.questions.extend(sharing.wishes.questions.drain(..).map(|slot| {
+                let home = self.forest.graph().at(slot).home().expect("it is a ghost");
+                (home, (name(self.names.read(), slot), slot))
+            }));
             ghost_slots.free_unused(&self.forest, self.names.read());
             relay.await_verdicts(self.saved.view(&self.forest, &self.pages, &self.verdicts));
         }

@@ -10,9 +10,11 @@ mod edges;
 mod ghost_labels;
 mod homes;
 mod ports;
+mod questions;
 mod sharing;
 mod slots;
 mod verdicts;
+mod wishes;
 mod witness;
 
 use std::sync::Arc;

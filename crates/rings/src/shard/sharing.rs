@@ -4,6 +4,8 @@
 //! open tree's totals. The invariant: once no message is on its way, and every shard has published, the top has an edge
 //! between the labels of each ghost and its home, and no other edges but those that lift a tree to its upper tree.
 //!
+//! A tree that has [asked](super::wishes) for its class is open and has no label, until the answer is published.
+//!
 //! Nothing here is saved. When an epoch has ended, all that was told is what the forest and the ghosts' labels say.
 
 use smallvec::SmallVec;
@@ -13,6 +15,7 @@ use super::edges::Edges;
 use super::ghost_labels::GhostLabels;
 use super::ports::Ports;
 use super::verdicts::Verdicts;
+use super::wishes::{ByTree, Wish, Wishes, unlabelled_tree, wish_of};
 use crate::fetch::{BURST, GROUP, prefetch};
 use crate::forest::{Forest, Tier, Totals, Witness};
 use crate::graph::Vertex;
@@ -35,6 +38,7 @@ pub struct Sharing {
     lifted: Vec<[Port; 2]>,
     ports: Ports,
     edges: Edges,
+    pub wishes: Wishes,
     /// Ghosts' messages that have overtaken others: the new ports, by slot and old label.
     early: Map<(Slot, Label), SmallVec<[Port; 2]>>,
 }
@@ -47,11 +51,11 @@ impl Sharing {
         middles: Middles,
         giant: u64,
     ) -> Self {
-        let (told, doubted, lifted, early) = Default::default();
+        let (told, doubted, lifted, early, wishes) = Default::default();
         let tags = middles.numbering().tags(me);
         let ports = Ports::of(forest, verdicts, tags, middles);
         let edges = Edges::new(middles.numbering());
-        let mut it = Self { me, tags, middles, giant, told, doubted, lifted, ports, edges, early };
+        let mut it = Self { me, tags, middles, giant, told, doubted, lifted, ports, edges, early, wishes };
         (0..forest.graph().len()).for_each(|slot| *it.told(slot) = it.port_of(forest, slot));
         for (&port, slot) in it.told.iter().zip(0..) {
             ghosts.of(slot).for_each(|ghost| it.edges.count(port, ghost, 1));
@@ -117,7 +121,7 @@ impl Sharing {
     }
 
     pub fn has_news(&self) -> bool {
-        !(self.doubted.is_empty() && self.edges.is_settled())
+        !(self.doubted.is_empty() && self.wishes.answers.is_empty() && self.edges.is_settled())
     }
 
     #[inline]
@@ -223,9 +227,13 @@ impl Sharing {
     ) {
         let (mut moved, mut lifts) =
             (forest.take_moved(Tier::Lower), forest.take_moved(Tier::Upper));
-        let wishes = self.wishes(forest, ghosts, &moved);
+        let answered = self.take_answered(forest);
+        let wishes = self.wishes((forest, ghosts), &answered, &moved);
         for tier in [Tier::Lower, Tier::Upper] {
-            let touched = forest.take_touched(tier);
+            let mut touched = forest.take_touched(tier);
+            if tier == Tier::Lower {
+                touched.extend(answered.iter().map(|it| (it.0, Totals::NONE)));
+            }
             for (at, &(number, told)) in touched.iter().enumerate() {
                 if at.is_multiple_of(BURST) {
                     self.prefetch_trees(
@@ -234,8 +242,8 @@ impl Sharing {
                         touched[at..].iter().take(BURST).map(|it| it.0),
                     );
                 }
-                let wishes = if tier == Tier::Lower { &wishes[..] } else { &[] };
-                if self.publish_totals(forest, (tier, number), (told, wishes), witness, top) {
+                let wish = || wishes.of(number).filter(|_| tier == Tier::Lower);
+                if self.publish_totals(forest, (tier, number), (told, wish), witness, top) {
                     let mut members = Vec::new();
                     forest.walk(tier, number, &mut members);
                     moved.extend(members.iter().filter(|&&it| forest.graph().at(it).is_shared()));
@@ -264,32 +272,53 @@ impl Sharing {
         trees.for_each(|it| self.ports.prefetch(self.tags.port(forest.tree(tier, it))));
     }
 
-    /// For the trees that are about to get a label, in order: the class that is likeliest to be their neighbour's.
-    fn wishes(&mut self, forest: &Forest, ghosts: &GhostLabels, moved: &[Slot]) -> Vec<(u32, u32)> {
-        let (middles, mut wishes) = (self.middles, Vec::new());
+    /// The wishes of the trees that have been `answered`, and of those that these vertices have `moved` to.
+    fn wishes(
+        &mut self,
+        (forest, ghosts): (&Forest, &GhostLabels),
+        answered: &[(u32, u32)],
+        moved: &[Slot],
+    ) -> ByTree {
+        let (middles, mut wishes) = (self.middles, ByTree::default());
+        let may_ask = moved.len() >= self.wishes.asks_from;
+        answered.iter().for_each(|&(tree, class)| wishes.add(tree, Wish::Class(class)));
         for group in moved.chunks(GROUP).take_while(|_| middles.count > 1) {
             self.prefetch_all(forest, ghosts, group.iter().copied());
             for &slot in group {
-                let (vertex, told) = (forest.graph().at(slot), *self.told(slot));
-                if !vertex.is_shared()
-                    || vertex.tree == 0
-                    || forest.tree(Tier::Lower, vertex.tree).label != 0
-                {
-                    continue;
-                }
-                let before =
-                    (told >= FIRST_PORT).then(|| middles.class_of(self.label(told))).flatten();
-                let beside = || match vertex.home() {
-                    Some(home) => Some(middles.usual_class(home)),
-                    None => middles.class_of(ghosts.of(slot).next()?),
-                };
-                wishes.extend(before.or_else(beside).map(|class| (vertex.tree, class)));
+                let Some(tree) = unlabelled_tree(forest, slot) else { continue };
+                let labels = (self.tags.label(*self.told(slot)), || ghosts.of(slot).next());
+                let wish = wish_of((forest, slot), labels, middles, may_ask);
+                wish.inspect(|&it| wishes.add(tree, it));
             }
         }
-        // To sort by class too would favour one.
-        wishes.sort_by_key(|it| it.0);
-        wishes.dedup_by_key(|it| it.0);
+        wishes.sort();
         wishes
+    }
+
+    /// The trees that still wait for the answers that have come, each with its class. Their ghosts have yet to speak.
+    fn take_answered(&mut self, forest: &Forest) -> Vec<(u32, u32)> {
+        let mut answered = Vec::with_capacity(self.wishes.answers.len());
+        for group in self.wishes.answers.chunks(GROUP) {
+            group.iter().for_each(|it| forest.graph().prefetch_vertex(it.0));
+            group.iter().for_each(|it| forest.prefetch_tree_of(it.0));
+            answered.extend(group.iter().filter_map(|it| Some((unlabelled_tree(forest, it.0)?, it.1))));
+        }
+        self.doubted.extend(self.wishes.answers.drain(..).map(|it| it.0));
+        answered
+    }
+
+    /// For some vertices at home, or 0 for one that is not here yet: the class that a ghost's new label should have.
+    pub fn classes_beside(&self, forest: &Forest, slots: &[Slot]) -> impl Iterator<Item = u32> {
+        let known = slots.iter().copied().filter(|&it| it != 0);
+        known.clone().for_each(|it| forest.graph().prefetch_vertex(it));
+        known.for_each(|it| forest.prefetch_tree_of(it));
+        slots.iter().map(|&slot| {
+            let tree = || forest.tree(Tier::Lower, forest.graph().at(slot).tree);
+            match if slot == 0 { ABSENT } else { self.tags.port(tree()) } {
+                ABSENT => self.middles.usual_class(self.me),
+                port => self.middles.home_of(self.label(port)).into(),
+            }
+        })
     }
 
     /// Gives a tree a label or takes it away, and sends its totals unless they are those `told`. Returns whether it has
@@ -299,7 +328,7 @@ impl Sharing {
         &mut self,
         forest: &mut Forest,
         (tier, number): (Tier, u32),
-        (told, wishes): (Totals, &[(u32, u32)]),
+        (told, wish): (Totals, impl FnOnce() -> Option<Wish>),
         witness: &mut impl Witness,
         top: &mut Vec<ToTop>,
     ) -> bool {
@@ -319,8 +348,14 @@ impl Sharing {
             port = ABSENT;
         }
         if is_open && port == ABSENT {
-            let wish = || Some(wishes[wishes.binary_search_by_key(&number, |it| it.0).ok()?].1);
-            let class = heavy.or_else(wish).unwrap_or_else(|| self.middles.usual_class(self.me));
+            let class = match heavy.map(Wish::Class).or_else(wish) {
+                Some(Wish::Class(class)) => class,
+                None => self.middles.usual_class(self.me),
+                Some(Wish::Ask(ghost)) => {
+                    self.wishes.questions.push(ghost);
+                    return false;
+                }
+            };
             port = self.ports.take(class, (tier, number));
         }
         if port != old {
