@@ -126,7 +126,7 @@ fn to_cut_all_links_of_an_account_costs_no_more_than_their_number() {
 #[test]
 fn the_smallest_accounts_of_many_changed_giants_cost_no_more_than_their_number() {
     let list: Act = |graph| {
-        graph.take_settled().iter().for_each(|part| _ = graph.smallest([part], 10, u64::MAX));
+        graph.take_settled(None).iter().for_each(|part| _ = graph.smallest([part], 10, u64::MAX));
     };
     assert_growth(13, 40, |count| {
         work_of_epoch(&mut loaded(4, giants(count), [None, Some(list)]), &leaves(count, -1))

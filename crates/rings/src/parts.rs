@@ -9,7 +9,6 @@ use fixedbitset::FixedBitSet;
 use tidewater_dataflow::Epoch;
 
 use crate::forest::Tier;
-use crate::history::Journal;
 use crate::history::chains::Outcome;
 use crate::history::comparison::{Comparison, Stayers, alias_of};
 use crate::history::trees::{each_stayer, lower_trees, trees_in_giants};
@@ -85,6 +84,11 @@ pub struct GiantSizes {
 }
 
 impl GiantSizes {
+    /// Those that have accounts here, in no order.
+    pub fn aliases(&self) -> impl Iterator<Item = u32> {
+        self.accounts.keys().copied()
+    }
+
     /// Takes in an epoch, given how many stayers have `left` each alias and how many accounts have `joined` it. Returns
     /// how many each has kept.
     fn follow(
@@ -117,8 +121,8 @@ impl GiantSizes {
 }
 
 impl Parts {
-    pub fn new(journal: &Journal, shard: &Shard, sizes: &mut GiantSizes) -> Self {
-        let (comparison, mut parts) = (&Comparison::new(journal, shard), Self::default());
+    pub fn new(comparison: &Comparison, sizes: &mut GiantSizes) -> Self {
+        let (shard, mut parts) = (comparison.shard, Self::default());
         // How many accounts of each tree and of each alias are in the parts so far.
         let (mut of_tree, mut of_alias) = (Map::<u32, u64>::default(), Map::<u32, u64>::default());
         let mut count = |new: &Outcome, accounts| {

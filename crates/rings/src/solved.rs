@@ -9,6 +9,7 @@ use std::collections::BTreeMap;
 use tidewater_dataflow::Epoch;
 
 use crate::history::Journal;
+use crate::history::comparison::Comparison;
 use crate::ids::{PartId, Slot};
 use crate::look_up::Ring;
 use crate::parts::{GiantSizes, Parts, Settled};
@@ -91,11 +92,12 @@ impl List {
 
 impl Solved {
     /// Returns the epoch's parts.
-    pub fn begin(&mut self, epoch: Epoch, journal: &Journal, shard: &Shard) -> Vec<Settled> {
+    pub fn begin(&mut self, comparison: &Comparison, journal: &Journal) -> Vec<Settled> {
+        let (epoch, shard) = (comparison.epoch(), comparison.shard);
         let has_followed = self.epoch.next() == epoch && journal.has_a_past();
         self.lists.retain(|_, it| has_followed && epoch.0 - it.read_in.0 <= KEPT_EPOCHS);
         (self.epoch, self.slotless, self.parts) = (epoch, None, None);
-        self.parts = Some(Parts::new(journal, shard, &mut self.giants));
+        self.parts = Some(Parts::new(comparison, &mut self.giants));
         self.follow(journal, shard);
         let mut settled = self.parts().settled().to_vec();
         for part in &mut settled {
@@ -109,6 +111,11 @@ impl Solved {
     /// Frees the parts, once their epoch is over.
     pub fn end(&mut self) {
         (self.parts, self.slotless) = (None, None);
+    }
+
+    /// Whether some accounts here are in a giant of this name and size.
+    pub fn has_giant(&self, ring: Ring, shard: &Shard) -> bool {
+        self.giants.aliases().any(|it| shard.giant(it) == Some(ring))
     }
 
     fn parts(&self) -> &Parts {

@@ -3,14 +3,15 @@
 //! A ring is *watched* if it has a flagged member, or an account from a ring that had one. It is unchanged
 //! exactly if all its parts come from a ring of the same name and size.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use tidewater_rings::{Present, Ring, Settled, Trail};
 
+use super::flagged::Flagged;
 use super::message::{Fate, Flag, List, Message, Rest, ToHolder, ToKeeper};
-use crate::alerts::{LISTED, Remains, Share};
-use crate::reserve::MOST_WATCHED;
+use super::part_flags::{self, PartFlags};
+use crate::alerts::{LISTED, Remains};
 
 /// A smaller ring gains little by a bound on its smallest members.
 const GIANT: u64 = 4 * LISTED as u64;
@@ -25,15 +26,13 @@ pub struct Holder {
     by_old_ring: Vec<(u64, u32)>,
     /// At the place of each ring's first part. Every account of a giant ring can become a watched ring.
     watched: Vec<Watched>,
-    flags: BTreeMap<u64, Flags>,
+    flags: PartFlags,
     flagged_old_rings: BTreeSet<u64>,
-    /// The flags of accounts that are in no part, each with its ring's id. From round 1 on they are in that order.
-    of_rests: Vec<(u64, Flag)>,
+    /// The accounts in parts that were flagged and alone, each after its ring's id. From round 1 on they are in order.
+    were_alone: Vec<(u64, u64)>,
     /// The rings that are all on this worker and have an alert, until their round begins, and then until it is sent.
     due: Vec<u64>,
     unsent: Vec<u64>,
-    /// How many accounts its flagged rings have, counting at most [`MOST_WATCHED`] for each.
-    pub watched_accounts: u64,
     /// Whether this epoch's alerts [tell which flags have changed](crate::alerts::FLAG_NEWS_SINCE_FORMAT).
     pub tells_news: bool,
 }
@@ -45,17 +44,24 @@ enum Watched {
     WithChangedFlag,
 }
 
-#[derive(Default)]
-struct Flags {
-    /// Each with the size of its account's ring in the last epoch.
-    flags: Vec<(Flag, u64)>,
-    /// The flagged accounts that were alone, and in no part.
-    were_alone: Vec<u64>,
-}
-
 impl Holder {
+    /// For an epoch that begins with these accounts `flagged`.
+    pub fn new(flagged: Flagged) -> Self {
+        Self { flags: PartFlags::new(flagged), ..Self::default() }
+    }
+
+    /// The accounts that its epoch has left flagged.
+    pub fn finish(self) -> Flagged {
+        self.flags.finish(&self.parts)
+    }
+
+    /// Call it first.
+    pub fn take_settled(&mut self, graph: &mut Present) -> Vec<Settled> {
+        self.flags.take_settled(graph)
+    }
+
     /// Tells the keepers of the old rings and the new what this worker has of them.
-    pub fn start(&mut self, mut all: Vec<Settled>, graph: &Present, out: &mut Vec<Message>) {
+    pub fn start(&mut self, mut all: Vec<Settled>, graph: &mut Present, out: &mut Vec<Message>) {
         all.sort_by_cached_key(|it| it.ring.id);
         self.places = vec![0; all.len()];
         let mut places = 0..;
@@ -86,6 +92,16 @@ impl Holder {
             // If all of the old ring is here, its own flags will tell whether its keeper cares.
             if !self.is_whole(parts) {
                 self.tell_fate(parts, graph, out);
+            }
+        }
+        for place in self.flags.deal((&self.parts, &self.places), graph) {
+            let Settled { old, ring, .. } = self.parts[place as usize];
+            self.watch(ring.id, false, out);
+            match old {
+                Some(old) => self.note_flagged_ring(old, graph, out),
+                None => Vec::from_iter(self.flags.of_part(place))
+                    .into_iter()
+                    .for_each(|it| self.note_lone_flag(it, ring, graph, out)),
             }
         }
     }
@@ -124,32 +140,40 @@ impl Holder {
             Err(ring) => return self.flag_in_rest(ring, flag, out),
         };
         let Settled { old, ring, .. } = self.parts[place as usize];
-        if let Some(old) = old.filter(|_| flag.was)
-            && self.flagged_old_rings.insert(old.id)
+        let was_dealt = self.flags.hear(flag, ring, Some(place));
+        self.watch(ring.id, flag.was != flag.is, out);
+        if flag.was && !was_dealt {
+            match old {
+                Some(old) => self.note_flagged_ring(old, graph, out),
+                None => self.note_lone_flag(flag.account, ring, graph, out),
+            }
+        }
+    }
+
+    /// An `old` ring that has parts here had a flag.
+    fn note_flagged_ring(&mut self, old: Ring, graph: &Present, out: &mut Vec<Message>) {
+        if self.flagged_old_rings.insert(old.id)
             && let parts = self.parts_of_old(old.id)
             && self.is_whole(parts)
         {
             self.tell_fate(parts, graph, out);
         }
-        self.watch(ring.id, flag.was != flag.is, out);
-        let of_ring = self.flags.entry(ring.id).or_default();
-        self.watched_accounts +=
-            if of_ring.flags.is_empty() { ring.size.min(MOST_WATCHED) } else { 0 };
-        of_ring.flags.push((flag, old.map_or(1, |old| old.size)));
-        if flag.was && old.is_none() {
-            of_ring.were_alone.push(flag.account);
-            out.push(Message::ToKeeper(
-                flag.account,
-                ToKeeper::Had(graph.worker(), 1, Fate::In(ring.id)),
-            ));
-        }
+    }
+
+    /// An `account` that was flagged and alone is now in this `ring`.
+    fn note_lone_flag(
+        &mut self,
+        account: u64,
+        ring: Ring,
+        graph: &Present,
+        out: &mut Vec<Message>,
+    ) {
+        self.were_alone.push((ring.id, account));
+        out.push(Message::ToKeeper(account, ToKeeper::Had(graph.worker(), 1, Fate::In(ring.id))));
     }
 
     fn flag_in_rest(&mut self, ring: Ring, flag: Flag, out: &mut Vec<Message>) {
-        self.watched_accounts += ring.size.min(MOST_WATCHED);
-        if ring.size > 1 {
-            self.of_rests.push((ring.id, flag));
-        }
+        self.flags.hear(flag, ring, None);
         if flag.was != flag.is {
             out.push(match ring.size {
                 1 => of_lone_account(flag, self.tells_news),
@@ -163,9 +187,7 @@ impl Holder {
         let (ring, count) = (rest.ring, if rest.list == List::None { 0 } else { LISTED });
         let onward = |trail| out.push(Message::Rest(trail, rest));
         let Some(smallest) = graph.follow(trail, ring, count, onward) else { return };
-        let flags = &self.of_rests[self.of_rests.partition_point(|it| it.0 < ring.id)..];
-        let flags = flags.iter().take_while(|it| it.0 == ring.id).map(|it| (it.1, ring.size));
-        let mut share = share_of_flags(ring, &Vec::from_iter(flags), self.tells_news);
+        let mut share = self.flags.share_of_rest(ring, self.tells_news);
         if rest.list == List::Remains {
             let mut remains = Remains::default();
             remains.add(ring.id, &smallest);
@@ -225,7 +247,8 @@ impl Holder {
     /// so they go a step at a time.
     pub fn send_whole_rings(&mut self) {
         self.unsent = std::mem::take(&mut self.due);
-        self.of_rests.sort_unstable_by_key(|it| it.0);
+        self.flags.sort();
+        self.were_alone.sort_unstable();
     }
 
     fn watch(&mut self, id: u64, has_changed_flag: bool, out: &mut Vec<Message>) {
@@ -246,21 +269,22 @@ impl Holder {
         }
     }
 
-    fn share(&mut self, id: u64, graph: &mut Present) -> Message {
-        let Flags { flags, mut were_alone } = self.flags.remove(&id).unwrap_or_default();
-        let parts = &self.parts[self.places_of(id)];
-        let (mut share, mut others) =
-            (share_of_flags(parts[0].ring, &flags, self.tells_news), Vec::new());
+    fn share(&self, id: u64, graph: &mut Present) -> Message {
+        let (places, mut others) = (self.places_of(id), Vec::new());
+        let parts = &self.parts[places.clone()];
+        let places = places.start as u32..places.end as u32;
+        let mut share = self.flags.share_of_parts(places, &self.parts, self.tells_news);
+        let were_alone = &self.were_alone[self.were_alone.partition_point(|it| it.0 < id)..];
+        let were_alone = &were_alone[..were_alone.partition_point(|it| it.0 == id)];
         for part in parts {
             match part.old.filter(|old| self.flagged_old_rings.contains(&old.id)) {
                 Some(old) => share.add_from(old, part.accounts),
                 None => others.push(part),
             }
         }
-        were_alone.sort_unstable();
-        were_alone.iter().for_each(|&id| share.add_from(Ring { id, size: 1 }, 1));
+        were_alone.iter().for_each(|&(_, id)| share.add_from(Ring { id, size: 1 }, 1));
         share.joined = graph.smallest(others, LISTED + were_alone.len(), u64::MAX);
-        share.joined.retain(|account| were_alone.binary_search(account).is_err());
+        share.joined.retain(|&account| were_alone.binary_search(&(id, account)).is_err());
         share.joined.truncate(LISTED);
         Message::ToKeeper(id, ToKeeper::Share(share.into()))
     }
@@ -284,21 +308,12 @@ impl Holder {
 /// The alert of an account that was alone and still is, and whose flag has changed.
 pub fn of_lone_account(flag: Flag, tells_news: bool) -> Message {
     let ring = Ring { id: flag.account, size: 1 };
-    let mut share = share_of_flags(ring, &[(flag, 1)], tells_news);
+    let mut share = part_flags::share(ring, None, [(flag.account, flag.is)], tells_news);
     match flag.was {
         true => share.add_from(ring, 1),
         false => share.joined = vec![ring.id],
     }
     Message::ToKeeper(ring.id, ToKeeper::Share(share.into()))
-}
-
-fn share_of_flags(ring: Ring, flags: &[(Flag, u64)], tells_news: bool) -> Share {
-    let flagged = flags.iter().filter(|(flag, _)| flag.is);
-    let ranked =
-        flagged.map(|&(flag, size)| (if flag.was && tells_news { size } else { 0 }, flag.account));
-    let cleared = flags.iter().filter(|(flag, _)| !flag.is && tells_news);
-    Share::new(ring.size, ranked.collect(), flags.iter().any(|(flag, _)| flag.was != flag.is))
-        .with_cleared(cleared.map(|(flag, _)| flag.account).collect())
 }
 
 fn accounts(parts: &[Settled]) -> u64 {

@@ -1,5 +1,7 @@
 //! The order of the rounds, and who handles each message.
 
+use std::ops::Range;
+
 use tidewater::{Epoch, Retention, Scope, SegmentSet};
 use tidewater_rings::{Present, Reading, Stage};
 
@@ -20,6 +22,9 @@ use crate::reserve::SharedExposure;
 use crate::standing::CountTables;
 use crate::tables::{FLAGGED, FLAGGED_RINGS, KINDS, KindCounts};
 
+/// So many accounts' homes are fetched from memory together.
+const AT_A_TIME: usize = 32;
+
 pub struct Watch {
     flagged: Dated<u64, ()>,
     flagged_rings: Dated<u64, (u64, u64)>,
@@ -33,8 +38,11 @@ pub struct Watch {
     round: u32,
     /// The accounts whose flags this epoch has changed, in ascending order.
     changed: Vec<(u64, bool)>,
-    /// The parts of `flagged` whose holders have yet to be told.
-    untold: std::ops::Range<usize>,
+    /// What holders have yet to be told: some of those changes, and which other flagged accounts have come to them.
+    untold: Range<usize>,
+    rehomed: Vec<u64>,
+    /// If it is not known which have: the parts of `flagged`.
+    unread: Range<usize>,
 }
 
 impl Watch {
@@ -66,6 +74,8 @@ impl Watch {
             round: 0,
             changed: Vec::new(),
             untold: 0..0,
+            rehomed: Vec::new(),
+            unread: 0..0,
         }
     }
 
@@ -73,12 +83,39 @@ impl Watch {
         (self.flagged_rings.clone(), self.kinds.as_ref().map(|it| it.table.clone()))
     }
 
-    fn tell_holder(&self, flag: Flag, graph: &Present, out: &mut Vec<Message>) {
-        match graph.home_of(flag.account) {
-            Some(home) => out.push(Message::Flag(home, flag)),
-            None if flag.was != flag.is => out.push(of_lone_account(flag, self.holder.tells_news)),
-            None => {}
+    fn tell_holders(&self, flags: &[Flag], graph: &Present, out: &mut Vec<Message>) {
+        for some in flags.chunks(AT_A_TIME) {
+            graph.prefetch(&Vec::from_iter(some.iter().map(|it| it.account)));
+            for &flag in some {
+                crate::work::count();
+                match graph.home_of(flag.account) {
+                    Some(home) => out.push(Message::Flag(home, flag)),
+                    None if flag.was == flag.is => {}
+                    None => out.push(of_lone_account(flag, self.holder.tells_news)),
+                }
+            }
         }
+    }
+
+    /// Some more of the flags that holders must hear of, unless none is left.
+    fn next_untold(&mut self) -> Option<Vec<Flag>> {
+        if !self.untold.is_empty() {
+            let some = self.untold.by_ref().take(AT_A_TIME).map(|it| self.changed[it]);
+            return Some(some.map(|(account, is)| Flag { account, was: !is, is }).collect());
+        }
+        let flagged = self.flagged.now();
+        let accounts = match self.rehomed.len().checked_sub(1) {
+            Some(last) => {
+                let mut some = self.rehomed.split_off(last.saturating_sub(AT_A_TIME));
+                flagged.prefetch(&some);
+                some.retain(|it| flagged.contains_key(it));
+                some
+            }
+            None => flagged.part(self.unread.next()?).map(|it| *it.0).collect(),
+        };
+        let old =
+            accounts.into_iter().filter(|&it| self.changed.binary_search(&(it, true)).is_err());
+        Some(old.map(|account| Flag { account, was: true, is: true }).collect())
     }
 }
 
@@ -92,8 +129,10 @@ impl Stage for Watch {
     type Note = tidewater::WorkerId;
 
     fn begin_epoch(&mut self, epoch: Epoch) -> bool {
-        self.exposure.lock().watched = self.holder.watched_accounts;
-        (self.holder, self.keeper) = Default::default();
+        (self.keeper, self.changed, self.rehomed) = Default::default();
+        let flagged = std::mem::take(&mut self.holder).finish();
+        self.exposure.lock().watched = flagged.watched();
+        self.holder = Holder::new(flagged);
         self.flagged.expire();
         self.flagged_rings.expire();
         let released =
@@ -111,16 +150,17 @@ impl Stage for Watch {
         remove_each(&mut rows, void);
         let marks = rows.iter().map(|it| (it.account, it.says == Says::Flag(true)));
         self.changed = self.flagged.write(graph.epoch()).mark(marks.collect());
-        for &(account, _) in self.changed.iter().filter(|it| !it.1) {
-            self.tell_holder(Flag { account, was: true, is: false }, graph, out);
-        }
-        let parts = graph.take_settled();
+        (self.rehomed, self.unread) = match graph.take_rehomed(self.flagged.now().len()) {
+            Some(accounts) => (accounts, 0..0),
+            None => (Vec::new(), 0..SegmentSet::COUNT),
+        };
+        let parts = self.holder.take_settled(graph);
         if let Some(sums) = &self.kinds {
             send_kinds(sums.start(&parts, |part, counts| kinds::count(part, graph, counts)), out);
         }
         self.holder.start(parts, graph, out);
         self.unused.iter_mut().for_each(|it| it.start(graph));
-        (self.round, self.untold) = (0, 0..SegmentSet::COUNT);
+        (self.round, self.untold) = (0, 0..self.changed.len());
     }
 
     fn begin(&mut self, round: u32, graph: &mut Present, out: &mut Vec<Message>) {
@@ -143,16 +183,9 @@ impl Stage for Watch {
     }
 
     fn work(&mut self, graph: &mut Present, out: &mut Vec<Message>) -> Option<usize> {
-        let part = self.untold.next()?;
-        let accounts = Vec::from_iter(self.flagged.now().part(part).map(|it| *it.0));
-        for some in accounts.chunks(32) {
-            graph.prefetch(some);
-            for &account in some {
-                let was = self.changed.binary_search(&(account, true)).is_err();
-                self.tell_holder(Flag { account, was, is: true }, graph, out);
-            }
-        }
-        Some(accounts.len())
+        let flags = self.next_untold()?;
+        self.tell_holders(&flags, graph, out);
+        Some(flags.len().max(AT_A_TIME))
     }
 
     fn work_between_messages(

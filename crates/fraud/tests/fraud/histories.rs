@@ -165,6 +165,40 @@ fn alerts_are_right_as_a_giant_ring_sheds_splits_and_mends() {
     }
 }
 
+/// Holders follow the flags from epoch to epoch, so these histories are long, and are seldom restored.
+#[test]
+fn alerts_are_right_while_most_accounts_are_flagged_and_their_rings_and_homes_change() {
+    for seed in seeds(10) {
+        let mut trial = Trial::new(seed, Ids::Numbers, Limits::tiny);
+        let mut random = trial.random.fork();
+        trial.faults_one_in = 30;
+        let ids = Vec::from_iter((0..random.usize(8..150)).map(|_| trial.new_account()));
+        let most_links = ids.len() * random.usize(2..6) / 4;
+        trial.epoch(ids.iter().map(|&it| Row::Flag(it, random.u8(..4) > 0)).collect());
+        for _ in 0..40 {
+            let (mut pairs, mut rows) =
+                (Vec::from_iter(trial.model().sums.keys().copied()), vec![]);
+            for _ in 0..random.usize(..=ids.len()) >> random.u8(..6) {
+                let [a, b, c] = [(); 3].map(|()| ids[random.usize(..ids.len())]);
+                match random.u8(..16) {
+                    0 => rows.push(Row::Flag(a, random.u8(..4) > 0)),
+                    1 => rows.push(Row::Ignore(c, random.u8(..8) == 0)),
+                    2..9 if pairs.len() < most_links => rows.push(Row::Change(a, b, 1)),
+                    _ if pairs.len() > most_links / 2 => {
+                        let (a, b) = pairs.swap_remove(random.usize(..pairs.len()));
+                        rows.push(Row::Unlink(a, b));
+                        // A ring may then keep its name and its size.
+                        rows.extend(random.bool().then_some(Row::Change(a, c, 1)));
+                    }
+                    _ => {}
+                }
+            }
+            trial.epoch(rows);
+        }
+        trial.finish();
+    }
+}
+
 #[test]
 fn an_alert_with_accounts_from_many_broken_rings_gathers_little_more_than_it_lists() {
     let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());

@@ -27,6 +27,8 @@ pub struct Trial {
     pub leaps: Vec<i64>,
     /// Each epoch closes early by up to so much.
     pub jitter: i64,
+    /// The workers are restored after one epoch in so many, and fail in as many.
+    pub faults_one_in: u8,
     /// By how much they are ahead, and the last time that they have skipped.
     leap: Option<(i64, i64)>,
     /// By epoch.
@@ -56,6 +58,7 @@ impl Trial {
             upgraded_in: 0,
             leaps: Vec::new(),
             jitter: 0,
+            faults_one_in: 6,
             leap: None,
             models: Vec::new(),
             blank,
@@ -117,7 +120,7 @@ impl Trial {
         }
         let before = Model { skipped, ..self.model().clone() };
         self.models.push(Model { is_before_upgrade, ..before.after(&rows, closed_at) });
-        match self.random.u8(..6) {
+        match self.random.u8(..self.faults_one_in) {
             0 | 1 if self.models.len() < self.unchecked + 8 => {
                 self.run.close();
                 return;

@@ -186,6 +186,19 @@ impl<'a, 's> Comparison<'a, 's> {
         })
     }
 
+    /// Tells of each account that was at home in a slot here and no longer is, with its old ring.
+    pub fn departures(&self, mut each: impl FnMut(u64, Ring)) {
+        let mut chains = self.chains();
+        for group in self.slots() {
+            let is_there = |(_, old, new): &ChangedSlot| new.is_at_home() && new.id == old.id;
+            let gone = group.filter(|it| it.1.is_at_home() && !is_there(it)).map(|it| it.1);
+            let ends = chains.follow(gone.clone().map(|it| [lower(it.tree), None]));
+            for (Member { id, .. }, [before, _]) in gone.zip(ends) {
+                each(id, before.map_or(Ring { id, size: 1 }, |it| it.ring));
+            }
+        }
+    }
+
     /// The lower trees whose stayers have another ring or another alias, in ascending order.
     pub fn trees(&self) -> Vec<Stayers> {
         let (mut lower_nodes, mut upper_nodes) = (Vec::new(), Vec::new());

@@ -26,7 +26,7 @@ impl Stage for Recorder {
 
     fn start(&mut self, _: Vec<()>, graph: &mut Present, _: &mut Vec<WorkerId>) {
         let mut parts = Vec::new();
-        for part in graph.take_settled() {
+        for part in graph.take_settled(None) {
             let members = graph.members(part.id);
             assert!(members.iter().all(|&it| graph.part_of(it) == Ok(part.id)));
             parts.push((part, members));
