@@ -40,6 +40,8 @@ pub struct Apply {
     pub loading: Option<Loading>,
     /// For the top.
     pub reports: Vec<ToTop>,
+    /// Whether this step has passed on so many rows as an owner that they should not wait for its shard.
+    sends_first: bool,
     /// What waits for the shard: new hubs, rows, and ghosts' labels.
     hubs: Vec<u64>,
     rows: Vec<Row>,
@@ -96,13 +98,16 @@ impl Phase for Apply {
 
     fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, out: &mut Vec<Message>) {
         let (mut for_far_ends, mut for_keys, mut questions) = <(Vec<_>, Vec<_>, Vec<_>)>::default();
+        let had_rows = self.waiting() > 0;
         for message in messages {
             match message {
                 Message::AskFar(row) => for_far_ends.push(row),
                 Message::AskKey(row) => for_keys.push(row),
                 Message::Apply(_, row) => self.rows.push(row),
                 Message::Ghost { account, old, new, .. } => self.labels.push((account, old, new)),
-                Message::Question { account, from, slot, .. } => questions.push((account, from, slot)),
+                Message::Question { account, from, slot, .. } => {
+                    questions.push((account, from, slot))
+                }
                 Message::Answer { slot, class, .. } => cx.shard.hear_answer(slot, class),
                 Message::Hub { account, home, .. } => {
                     cx.shard.hubs.set(account, home);
@@ -119,10 +124,15 @@ impl Phase for Apply {
         out.reserve(for_far_ends.len() + for_keys.len());
         owner.answer_for_far_ends(&for_far_ends, out);
         owner.answer_for_keys(&for_keys, out);
+        let has_many = for_far_ends.len() + for_keys.len() >= cx.limits.step;
+        self.sends_first = has_many && !had_rows;
     }
 
     fn work_between_messages(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> bool {
         self.dispatch(cx, out);
+        if take(&mut self.sends_first) && self.waiting() > 0 {
+            return true;
+        }
         if !self.leaving.is_empty() || cx.shard.forest.is_repairing() && !self.repair(cx, out) {
             return true;
         }

@@ -33,7 +33,7 @@ pub struct Run<'a, 's> {
     pub turn: Turn,
     pub capability: Capability,
     pub is_first: bool,
-    /// How many messages came with this step.
+    /// How many messages and changes came with this step.
     pub arrived: usize,
     pub agenda: &'a mut Agenda,
     pub step: &'a mut Step<'s>,

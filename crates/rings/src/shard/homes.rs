@@ -16,7 +16,8 @@ impl Shard<'_> {
         sharing.begin_epoch();
         (*counts, slots.made) = Default::default();
         let mut emptied = std::mem::take(&mut slots.emptied);
-        let mut seen = FixedBitSet::with_capacity(emptied.iter().max().map_or(0, |&it| it as usize + 1));
+        let mut seen =
+            FixedBitSet::with_capacity(emptied.iter().max().map_or(0, |&it| it as usize + 1));
         emptied.retain(|&it| !seen.put(it as usize));
         emptied
     }

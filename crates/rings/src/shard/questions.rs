@@ -25,7 +25,10 @@ impl Shard<'_> {
         for group in questions.chunks(GROUP) {
             let mut slots = [0; GROUP];
             group.iter().for_each(|it| self.prefetch_slot(it.0));
-            group.iter().zip(&mut slots).for_each(|(it, slot)| *slot = self.slot_of(it.0).unwrap_or(0));
+            group
+                .iter()
+                .zip(&mut slots)
+                .for_each(|(it, slot)| *slot = self.slot_of(it.0).unwrap_or(0));
             let classes = self.derived.sharing.classes_beside(&self.forest, &slots[..group.len()]);
             let answer = |(&(_, to, slot), class)| Message::Answer { to, slot, class };
             out.extend(group.iter().zip(classes).map(answer));

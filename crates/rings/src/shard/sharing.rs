@@ -55,7 +55,8 @@ impl Sharing {
         let tags = middles.numbering().tags(me);
         let ports = Ports::of(forest, verdicts, tags, middles);
         let edges = Edges::new(middles.numbering());
-        let mut it = Self { me, tags, middles, giant, told, doubted, lifted, ports, edges, early, wishes };
+        let mut it =
+            Self { me, tags, middles, giant, told, doubted, lifted, ports, edges, early, wishes };
         (0..forest.graph().len()).for_each(|slot| *it.told(slot) = it.port_of(forest, slot));
         for (&port, slot) in it.told.iter().zip(0..) {
             ghosts.of(slot).for_each(|ghost| it.edges.count(port, ghost, 1));
@@ -301,7 +302,8 @@ impl Sharing {
         for group in self.wishes.answers.chunks(GROUP) {
             group.iter().for_each(|it| forest.graph().prefetch_vertex(it.0));
             group.iter().for_each(|it| forest.prefetch_tree_of(it.0));
-            answered.extend(group.iter().filter_map(|it| Some((unlabelled_tree(forest, it.0)?, it.1))));
+            answered
+                .extend(group.iter().filter_map(|it| Some((unlabelled_tree(forest, it.0)?, it.1))));
         }
         self.doubted.extend(self.wishes.answers.drain(..).map(|it| it.0));
         answered
