@@ -320,11 +320,12 @@ impl Store {
             tail.end_if_large_for(room);
             let put = || self.fragments.put(&mut tail, &group, &progressed);
             let result = timed(timer, || self.folder.despite_probes(put)).map_err(disk_error);
-            ids.into_iter().for_each(|id| (self.report)(id, result.clone().map(|()| None)));
             // A batch is about to be read by another replica. Most checkpoints never are.
             if urgency == Urgency::Bulk {
                 tail.uncache();
             }
+            // Only now has this let go of the segment, so that a deletion that follows frees it at once.
+            ids.into_iter().for_each(|id| (self.report)(id, result.clone().map(|()| None)));
         }
     }
 
