@@ -177,6 +177,8 @@ impl Middle<'_> {
     }
 
     pub fn hear_answers(&mut self, answers: Vec<(Slot, u32)>) {
+        // A ghost that has lost its edge meanwhile has had no label to take back.
+        self.derived.ghost_slots.doubted.extend(answers.iter().map(|it| it.0));
         self.derived.sharing.wishes.answers.extend(answers);
     }
 
