@@ -97,7 +97,10 @@ impl Phase for Apply {
     }
 
     fn handle(&mut self, messages: Vec<Message>, cx: &mut Context, out: &mut Vec<Message>) {
-        let (mut for_far_ends, mut for_keys, mut questions) = <(Vec<_>, Vec<_>, Vec<_>)>::default();
+        let (mut for_far_ends, mut for_keys) =
+            [(); 2].map(|()| Vec::with_capacity(messages.len() / 2)).into();
+        let mut questions = Vec::new();
+        self.rows.reserve(messages.len() / 2);
         let had_rows = self.waiting() > 0;
         for message in messages {
             match message {

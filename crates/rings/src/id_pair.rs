@@ -9,19 +9,29 @@ use borsh::BorshDeserialize;
 /// `spare` must be under 4.
 #[inline]
 pub fn write(ids: [u64; 2], spare: u8, writer: &mut impl io::Write) -> io::Result<()> {
-    let [first, second] = ids.map(|id| (id | 1).ilog2() as usize / 8 + 1);
-    let mut bytes = [0; 17];
-    bytes[0] = spare << 6 | (second as u8 - 1) << 3 | (first as u8 - 1);
-    bytes[1..9].copy_from_slice(&ids[0].to_le_bytes());
-    bytes[1 + first..][..8].copy_from_slice(&ids[1].to_le_bytes());
-    // A copy of a fixed length needs no call.
-    match 1 + first + second {
-        17 => writer.write_all(&bytes),
-        length => writer.write_all(&bytes[..length]),
+    let [first, second] = ids.map(|id| (id | 1).ilog2() as u8 / 8);
+    writer.write_all(&[spare << 6 | second << 3 | first])?;
+    write_id(ids[0], first, writer)?;
+    write_id(ids[1], second, writer)
+}
+
+/// A copy of a fixed length needs no call.
+#[inline(always)]
+fn write_id(id: u64, length_less_one: u8, writer: &mut impl io::Write) -> io::Result<()> {
+    let bytes = id.to_le_bytes();
+    match length_less_one {
+        7 => writer.write_all(&bytes),
+        6 => writer.write_all(&bytes[..7]),
+        5 => writer.write_all(&bytes[..6]),
+        4 => writer.write_all(&bytes[..5]),
+        3 => writer.write_all(&bytes[..4]),
+        2 => writer.write_all(&bytes[..3]),
+        1 => writer.write_all(&bytes[..2]),
+        _ => writer.write_all(&bytes[..1]),
     }
 }
 
-#[inline]
+#[inline(always)]
 pub fn read(reader: &mut impl io::Read) -> io::Result<([u64; 2], u8)> {
     let head = u8::deserialize_reader(reader)?;
     Ok(([read_id(head & 7, reader)?, read_id(head >> 3 & 7, reader)?], head >> 6))

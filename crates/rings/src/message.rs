@@ -120,7 +120,7 @@ impl Row {
         Ok(())
     }
 
-    #[inline]
+    #[inline(always)]
     fn read([key, far]: [u64; 2], reader: &mut impl io::Read) -> io::Result<Self> {
         let rest: u32 = varint::read(reader)?;
         let delta = match rest & 3 {
@@ -158,7 +158,13 @@ impl BorshSerialize for Message {
 }
 
 impl BorshDeserialize for Message {
-    #[inline]
+    /// A result that is written in parts and then copied whole makes the processor wait, so there must be no call.
+    #[inline(always)]
+    fn deserialize(bytes: &mut &[u8]) -> io::Result<Self> {
+        Self::deserialize_reader(bytes)
+    }
+
+    #[inline(always)]
     fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
         let (pair @ [account, second], spare) = id_pair::read(reader)?;
         let (to, number) = (0, second >> KIND_BITS);

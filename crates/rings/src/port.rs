@@ -16,8 +16,8 @@ const GATHERED: usize = 8;
 /// Until an epoch closes, a worker saves up its messages to handle them in about so many instalments. Fewer
 /// would cost less, but leave more for after the close.
 const INSTALMENTS: usize = 32;
-/// A larger instalment would be little cheaper for each message.
-const LARGEST_INSTALMENT: usize = 1024;
+/// A larger instalment would be little cheaper for each message. This one leaves a few dozen for each of 200 workers.
+const LARGEST_INSTALMENT: usize = 4096;
 
 /// One kind of message: where it arrives, waits for its turn, and leaves.
 pub struct Port<M> {
@@ -89,8 +89,11 @@ impl<M: Routed> Port<M> {
     }
 
     fn take(&mut self, turn: Turn) -> Option<Vec<M>> {
-        let mut all = Vec::with_capacity(self.waiting_for(turn));
-        self.waiting.remove(&turn)?.iter_mut().for_each(|batch| all.append(batch));
+        let count = self.waiting_for(turn);
+        let mut batches = self.waiting.remove(&turn)?.into_iter();
+        let mut all = batches.next()?;
+        all.reserve_exact(count - all.len());
+        batches.for_each(|batch| all.extend(batch));
         Some(all)
     }
 }

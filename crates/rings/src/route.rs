@@ -10,7 +10,7 @@
 
 use crate::balance::Balance;
 use crate::change::{Change, mix};
-use crate::directory::{Directory, PREFETCHED};
+use crate::directory::{Directory, LOOKED_UP};
 use crate::hubs::Hubs;
 use crate::ids::Home;
 use crate::message::{Message, Row};
@@ -43,10 +43,12 @@ pub struct Owner<'a, 'd, F> {
 impl<F: FnMut((u64, u64), i64) -> bool> Owner<'_, '_, F> {
     /// Passes on rows that ask for the far end's home.
     pub fn answer_for_far_ends(&mut self, rows: &[Row], out: &mut Vec<Message>) {
-        for group in rows.chunks(PREFETCHED) {
-            self.directory.prefetch(group.iter().map(|it| it.far));
-            for &row in group {
-                match (self.directory.home(row.far), row.home) {
+        for group in rows.chunks(LOOKED_UP) {
+            for (&row, home) in
+                group.iter().zip(self.directory.homes(group.iter().map(|it| it.far)))
+            {
+                // An earlier row of the group may have given it one.
+                match (home.or_else(|| self.directory.home(row.far)), row.home) {
                     (None, None) if (self.sets_aside)((row.far, row.key), row.delta) => {}
                     (home, None) => out.push(Message::AskKey(Row { home, ..row })),
                     (home @ Some(_), Some(to)) => out.push(Message::Apply(to, Row { home, ..row })),
@@ -62,10 +64,11 @@ impl<F: FnMut((u64, u64), i64) -> bool> Owner<'_, '_, F> {
 
     /// The same, for rows that ask for the key's home.
     pub fn answer_for_keys(&mut self, rows: &[Row], out: &mut Vec<Message>) {
-        for group in rows.chunks(PREFETCHED) {
-            self.directory.prefetch(group.iter().map(|it| it.key));
-            for &row in group {
-                let home = match self.directory.home(row.key) {
+        for group in rows.chunks(LOOKED_UP) {
+            for (&row, home) in
+                group.iter().zip(self.directory.homes(group.iter().map(|it| it.key)))
+            {
+                let home = match home.or_else(|| self.directory.home(row.key)) {
                     Some(home) => home,
                     None if (self.sets_aside)((row.key, row.far), row.delta) => continue,
                     None => self.first_home(row),

@@ -158,18 +158,22 @@ impl Solve {
         if reports.is_empty() {
             return;
         }
-        let mut shares = vec![Vec::new(); middles.count as usize];
+        let mut shares = Vec::new();
+        let room = PARCEL.min(2 * reports.len() / middles.count as usize);
+        shares.resize_with(middles.count as usize, || Vec::with_capacity(room));
         for report in reports {
             let middle = match report {
                 ToTop::Totals { label, .. } => middles.home_of(label),
                 ToTop::Edge { a, b, .. } => middles.of_edge(a, b),
             };
-            shares[usize::from(middle)].push(report);
+            let share: &mut Vec<_> = &mut shares[usize::from(middle)];
+            share.push(report);
+            if share.len() == PARCEL {
+                self.outbox.push((middles.worker(middle), Contents::Reports(take(share))));
+            }
         }
-        for (middle, share) in (0..).zip(shares) {
-            let parcels = share.chunks(PARCEL).map(|it| Contents::Reports(it.to_vec()));
-            self.outbox.extend(parcels.map(|it| (middles.worker(middle), it)));
-        }
+        let rest = (0..).zip(shares).filter(|it| !it.1.is_empty());
+        self.outbox.extend(rest.map(|it| (middles.worker(it.0), Contents::Reports(it.1))));
     }
 
     fn enough_verdicts(&self, cx: &Context) -> usize {
@@ -254,10 +258,15 @@ impl Phase for Solve {
     fn handle(&mut self, parcels: Vec<Parcel>, cx: &mut Context, _: &mut Vec<Parcel>) {
         for Parcel { from, number, contents, .. } in parcels {
             let mut opened = self.opened.get(&u32::from(from)).copied().unwrap_or(0);
-            self.early.insert((from.into(), number), contents);
-            while let Some(contents) = self.early.remove(&(from.into(), opened)) {
+            if number != opened {
+                self.early.insert((from.into(), number), contents);
+                continue;
+            }
+            let mut next = Some(contents);
+            while let Some(contents) = next {
                 opened += 1;
                 self.unpack(from, contents, cx);
+                next = self.early.remove(&(from.into(), opened));
             }
             self.opened.insert(from.into(), opened);
         }

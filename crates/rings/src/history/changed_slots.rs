@@ -71,7 +71,6 @@ impl ChangedSlots {
     /// They come [`TOGETHER`] at a time. The shard's slots must be as they were for [`Self::new`].
     pub fn groups<'a>(
         &'a self,
-        _: &'a Journal,
         shard: &'a Shard,
     ) -> impl Iterator<Item = impl Iterator<Item = ChangedSlot> + Clone> + Clone {
         let mut left = &self.left[..];

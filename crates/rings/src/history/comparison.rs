@@ -80,7 +80,7 @@ impl<'a, 's> Comparison<'a, 's> {
     pub(super) fn slots(
         &self,
     ) -> impl Iterator<Item = impl Iterator<Item = ChangedSlot> + Clone> + Clone {
-        self.changes.slots.groups(self.journal, self.shard)
+        self.changes.slots.groups(self.shard)
     }
 
     /// How many those are.

@@ -1,4 +1,4 @@
-//! Frees a shard's accounts and gives them other homes, while no row is on its way, and then sends their links after them.
+//! Frees a shard's accounts and gives them other homes, before it takes an epoch's rows, and then sends their links after them.
 
 use fixedbitset::FixedBitSet;
 use smallvec::SmallVec;

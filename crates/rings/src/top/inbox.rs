@@ -7,6 +7,9 @@ use std::collections::VecDeque;
 
 use super::messages::ToTop;
 
+/// Small parcels are joined up to this length, since only the cache misses of one parcel overlap.
+const JOINED: usize = if cfg!(test) { 8 } else { 256 };
+
 #[derive(Default)]
 pub struct Inbox {
     parcels: VecDeque<Vec<ToTop>>,
@@ -18,7 +21,10 @@ pub struct Inbox {
 impl Inbox {
     pub fn push(&mut self, reports: Vec<ToTop>) {
         self.waiting += reports.len();
-        self.parcels.push_back(reports);
+        match self.parcels.back_mut() {
+            Some(last) if last.len() + reports.len() <= JOINED => last.extend(reports),
+            _ => self.parcels.push_back(reports),
+        }
     }
 
     /// No repair may come between the reports of one parcel.
