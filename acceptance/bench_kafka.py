@@ -24,6 +24,15 @@ TEXTS = {
     "debezium": f'{{"before":null,"after":{ROW},"source":{SOURCE},"op":"c","ts_ms":1800000000000}}',
 }
 TEMPLATES = {name: " text ".join(it.encode().hex() for it in text.split("?")) for name, text in TEXTS.items()}
+#: An insert as Debezium 3 writes it for PostgreSQL, with no schema. Each # is the record's number.
+KEYED = (
+    '{"before":null,"after":{"id":#,"from":?,"to":?,"channel":"web"},"source":{"version":"3.0.0.Final",'
+    '"connector":"postgresql","name":"shop","ts_ms":1800000000000,"snapshot":"false","db":"pay",'
+    r'"sequence":"[\"#\",\"#\"]","ts_us":1800000000000000,"ts_ns":1800000000000000000,"schema":"public",'
+    '"table":"links","txId":#,"lsn":#,"xmin":null},"transaction":null,"op":"c","ts_ms":1800000000000,'
+    '"ts_us":1800000000000000,"ts_ns":1800000000000000000}'
+)
+TEMPLATES["keyed"] = " text ".join(" number ".join(it.encode().hex() for it in s.split("#")) for s in KEYED.split("?"))
 TEMPLATES["avro"] = "0000000001 avro avro 02"
 LINK = record("Link", **{"from": "long"}, to="long", delta="int")
 
@@ -45,6 +54,7 @@ def measure(broker: Broker, registry: Registry, encoding: str, options: argparse
     with broker.admin() as admin:
         admin.create_topics([kafka.admin.NewTopic(name, options.partitions, 1)])
     fill = [broker.address, name, str(options.records), str(options.accounts), options.compression, TEMPLATES[encoding]]
+    fill += ["--keyed"] if encoding == "keyed" else []
     subprocess.run([Path(PROGRAM).parent / "examples" / "fill_topic", *fill], check=True)
     with contextlib.ExitStack() as stack:
         cluster = LargeCluster(Path(stack.enter_context(tempfile.TemporaryDirectory())) / "cluster")
@@ -56,8 +66,9 @@ def measure(broker: Broker, registry: Registry, encoding: str, options: argparse
         announcements, changes = cluster.client().announcements(0), 0
         next(announcements)
         flags = {"avro": ["--schema-registry", registry.url], "debezium": ["--never-repeats"]}.get(encoding, [])
+        flags += [] if encoding == "keyed" else ["--no-keys"]
         began = time.monotonic()
-        connector = topic.connect(cluster, "--split-transactions", "--debezium-set-up", "--no-keys", *flags)
+        connector = topic.connect(cluster, "--split-transactions", "--debezium-set-up", *flags)
         while changes < options.records:
             assert connector.poll() is None
             changes += next(announcements).changes

@@ -16,12 +16,16 @@ struct Arguments {
     records: u64,
     accounts: f64,
     compression: String,
-    /// A record in hex, with ` text ` or ` avro ` wherever an account belongs.
+    /// A record in hex, with ` text ` or ` avro ` wherever an account belongs, and ` number ` for its own number.
     template: String,
+    /// Gives each the key `{"id":NUMBER}`.
+    #[arg(long)]
+    keyed: bool,
 }
 
 fn main() -> Result<()> {
-    let Arguments { brokers, topic, records, accounts, compression, template } = Arguments::parse();
+    let Arguments { brokers, topic, records, accounts, compression, template, keyed } =
+        Arguments::parse();
     let producer: BaseProducer = ClientConfig::new()
         .set("bootstrap.servers", brokers)
         .set("compression.type", compression)
@@ -36,18 +40,21 @@ fn main() -> Result<()> {
     let parts = Vec::from_iter(template.split(' ').map(|it| (it, unhex(it))));
     let avro = GenericDatumWriter::builder(&Schema::Long).build()?;
     let (mut dice, mut value) = (fastrand::Rng::new(), Vec::new());
-    for _ in 0..records {
+    for number in 1..=records {
         value.clear();
         for (part, bytes) in &parts {
             // A few accounts are far busier than the rest.
             let mut account = || 1_000_000_000 + (dice.f64().powi(3) * accounts) as i64;
             match *part {
                 "text" => value.extend(account().to_string().bytes()),
+                "number" => value.extend(number.to_string().bytes()),
                 "avro" => drop(avro.write_value(&mut value, account())?),
                 _ => value.extend(bytes),
             }
         }
-        while producer.send(BaseRecord::<(), _>::to(&topic).payload(&value)).is_err() {
+        let key = keyed.then(|| format!(r#"{{"id":{number}}}"#));
+        let record = || BaseRecord { key: key.as_ref(), ..BaseRecord::to(&topic).payload(&value) };
+        while producer.send(record()).is_err() {
             producer.poll(Duration::from_millis(1));
         }
     }

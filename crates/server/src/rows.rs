@@ -16,6 +16,7 @@ mod malformed;
 mod mapper;
 mod mapping;
 mod meaning;
+mod members;
 mod moment;
 mod quoting;
 mod records;
@@ -27,6 +28,7 @@ pub mod sql;
 mod tests;
 mod value;
 
+use std::io;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
@@ -44,6 +46,7 @@ pub use self::malformed::Malformed;
 pub use self::mapper::Mapper;
 pub use self::mapping::{EventRules, Mapping, SIGHTING};
 pub use self::meaning::{OtherColumn, Vouched, is_missing};
+pub use self::members::members;
 pub use self::moment::Moment;
 pub use self::quoting::{printable, shell_name, shell_word};
 pub(crate) use self::records::Records;
@@ -83,9 +86,12 @@ pub struct Input {
 
 impl Input {
     pub(crate) fn of<T: Row>() -> Self {
-        let encode = |context: Context, row: &[Value], record: &mut Vec<u8>| {
-            records::read_row::<T>(context, |column| row[column])
-                .and_then(|it| records::encode(&it, record))
+        let encode = |context: Context, row: &[Value], record: Option<&mut Vec<u8>>| {
+            let row = records::read_row::<T>(context, |column| row[column])?;
+            match record {
+                Some(record) => records::encode(&row, record),
+                None => records::encode(&row, &mut io::sink()),
+            }
         };
         Self {
             columns: T::COLUMNS,
@@ -109,12 +115,12 @@ impl Input {
 
     /// Whether this `row`, which has a value for each column, is valid. Its meaning is not [judged](Self::judge).
     pub fn check(&self, row: &[Value]) -> Result<(), Malformed> {
-        self.encode(row, &mut Vec::new())
+        (self.encode)(Context { kinds: &self.kinds, vouched: None }, row, None)
     }
 
     /// Checks the `row`, and adds it to `record` as the job gets it, however its values were written.
     pub fn encode(&self, row: &[Value], record: &mut Vec<u8>) -> Result<(), Malformed> {
-        (self.encode)(Context { kinds: &self.kinds, vouched: None }, row, record)
+        (self.encode)(Context { kinds: &self.kinds, vouched: None }, row, Some(record))
     }
 
     /// The same, as a node reads a batch: a whole number may be a text id, and an id in doubt is refused.
@@ -124,7 +130,7 @@ impl Input {
         vouched: &Vouched,
         record: &mut Vec<u8>,
     ) -> Result<(), Malformed> {
-        (self.encode)(Context { kinds: &self.kinds, vouched: Some(vouched) }, row, record)
+        (self.encode)(Context { kinds: &self.kinds, vouched: Some(vouched) }, row, Some(record))
     }
 
     /// Whether a node would take this `row`, if it came with these `others`, which the input does not read.
@@ -134,7 +140,7 @@ impl Input {
         others: impl IntoIterator<Item = (&'a str, Value<'a>)>,
         vouched: &Vouched,
     ) -> Result<(), Malformed> {
-        self.read(row, vouched, &mut Vec::new())?;
+        (self.encode)(Context { kinds: &self.kinds, vouched: Some(vouched) }, row, None)?;
         let mut others = others.into_iter();
         let verdict = others.try_for_each(|(name, it)| meaning::judge_field(name, it, vouched));
         verdict.or_else(|doubt| {

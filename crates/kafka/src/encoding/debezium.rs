@@ -53,8 +53,7 @@ pub fn is_event(object: &Object) -> bool {
 pub fn read(event: &Object, connector: Option<&str>, reader: &mut RowReader) -> Result<()> {
     let Columns { names, delta, .. } = reader.columns;
     let (before, after) = (event.text("before")?, event.text("after")?);
-    let [before, after] =
-        [&before, &after].map(|it| it.as_deref().map(serde_json::from_str::<Object>));
+    let [before, after] = [&before, &after].map(|it| it.as_deref().map(Object::of));
     let (before, after) = (before.transpose()?, after.transpose()?);
     if connector.is_some() {
         before.iter().chain(&after).try_for_each(|it| refuse_base64(it, reader))?;
@@ -146,7 +145,7 @@ pub fn refuse_unlogged_id(
     let needs_proof = reader.dialect.is_typed() && !reader.dialect.hints.whole_old_rows;
     if needs_proof && connector == Some("oracle") && reader.has_null_id(after) {
         let before = update.text("before")?;
-        let before = before.as_deref().map(serde_json::from_str::<Object>).transpose()?;
+        let before = before.as_deref().map(Object::of).transpose()?;
         ensure!(before.is_some_and(|it| !reader.has_null_id(&it)), UNLOGGED_ID);
     }
     Ok(())

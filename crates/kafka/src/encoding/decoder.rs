@@ -75,7 +75,7 @@ pub fn schema_id(value: &[u8]) -> Option<u32> {
 /// The names in a record's `key`, unless it is a single value.
 fn fields_of_key(key: &[u8], schemas: &Schemas) -> Result<Option<String>> {
     let of_json = |json: &[u8]| {
-        let object = serde_json::from_slice::<Object>(json).ok()?;
+        let object = Object::of_key(json)?;
         Some(Vec::from_iter(object.fields().map(|it| it.0)).join(","))
     };
     if let Some(fields) = key.strip_prefix(b"Struct{") {
@@ -149,7 +149,9 @@ impl<'a> Decoder<'a, '_> {
         if text.starts_with('{') && self.sightings.is_some() {
             return self.read_sightings(text, outer);
         }
-        if text.starts_with('{') {
+        if let Some(object) = Object::of_usual(text) {
+            return self.read_object(&object, outer);
+        } else if text.starts_with('{') {
             let mut objects = serde_json::Deserializer::from_str(text).into_iter::<Object>();
             let mut next = || objects.next().transpose().context("it is not valid JSON");
             let (Some(object), None) = (next()?, next()?) else { bail!(SEVERAL_ROWS) };
@@ -208,7 +210,7 @@ impl<'a> Decoder<'a, '_> {
     fn read_sightings(&mut self, text: &str, outer: Outer) -> Result<()> {
         let sightings = self.sightings.as_mut().expect("the records are events");
         if !sightings.read(text.as_bytes())? {
-            let (object, names) = (serde_json::from_str::<Object>(text)?, sightings.names());
+            let (object, names) = (Object::of(text)?, sightings.names());
             ensure!(!debezium::is_event(&object), TABLE_FOR_EVENTS);
             if !outer.is_payload && object.has("payload") && object.has("schema") {
                 return self.read_payload(&object, names, outer);
@@ -273,11 +275,7 @@ impl<'a> Decoder<'a, '_> {
             ensure!(!may_hide_update || self.dialect.hints.plain_rows, debezium::MAY_BE_FLATTENED);
             return reader.push(object, &reader.fields(object, false)?);
         }
-        let source = object
-            .json("source")
-            .ok()
-            .flatten()
-            .and_then(|it| serde_json::from_str::<Object>(it).ok());
+        let source = object.json("source").ok().flatten().and_then(|it| Object::of(it).ok());
         self.event = source.as_ref().and_then(|it| Event::of(object, it, &reader));
         ensure!(!(outer.is_repeat && self.event.is_some()), LeftOut::Repeat);
         let connector = source.and_then(|it| it.field("connector").ok());

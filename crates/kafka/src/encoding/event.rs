@@ -10,7 +10,23 @@ use super::row::RowReader;
 
 /// The fields of `source` that place an event in a database's log. `sequence` is not among them, since
 /// it depends on where Debezium was last started.
-const PLACE: &str = "connector db schema table txId lsn file pos row scn rs_id ssn commit_lsn change_lsn event_serial_no";
+const PLACE: [&str; 15] = [
+    "connector",
+    "db",
+    "schema",
+    "table",
+    "txId",
+    "lsn",
+    "file",
+    "pos",
+    "row",
+    "scn",
+    "rs_id",
+    "ssn",
+    "commit_lsn",
+    "change_lsn",
+    "event_serial_no",
+];
 /// Those of them that rise within a transaction.
 const RISING: [&str; 5] = ["lsn", "pos", "scn", "change_lsn", "commit_lsn"];
 
@@ -111,7 +127,7 @@ impl Event {
         let reach = Reach(time(source).unwrap_or(0), furthest, place);
 
         let mut hasher = SipHasher13::new();
-        add(&mut hasher, source, PLACE);
+        add(&mut hasher, source, &PLACE);
         let kind = match (&*op, text("snapshot").unwrap_or_default()) {
             _ if !is_placed => Kind::Unplaced,
             ("r", _) if is_incremental => Kind::IncrementalSnapshot,
@@ -119,7 +135,7 @@ impl Event {
                 Kind::Snapshot { id: hasher.finish(), is_first: part.starts_with("first") }
             }
             _ => {
-                add(&mut hasher, source, "ts_ms");
+                add_one(&mut hasher, source, "ts_ms");
                 Kind::Change
             }
         };
@@ -127,13 +143,13 @@ impl Event {
         let transaction = gtid.map_or(place, |it| hash(it).0);
         let [before, after] = ["before", "after"].map(|side| {
             let text = event.text(side).ok()??;
-            let (row, mut hasher) = (serde_json::from_str(&text).ok()?, SipHasher13::new());
+            let (row, mut hasher) = (Object::of(&text).ok()?, SipHasher13::new());
             columns.names.iter().for_each(|name| add_one(&mut hasher, &row, name));
             Some(hasher.finish())
         });
         let key = bare_key(columns.key).map(|it| hash((it, ["db", "schema", "table"].map(text))));
         let mut writing = SipHasher13::new();
-        add(&mut writing, event, "before after ts_ms ts_us ts_ns");
+        add(&mut writing, event, &["before", "after", "ts_ms", "ts_us", "ts_ns"]);
         Some(Self {
             id: hash((place, key, before, after)),
             id_on_any_server: hash((transaction, key, before, after)),
@@ -159,8 +175,8 @@ fn hash(value: impl Hash) -> EventId {
     hasher.finish128().as_u64()
 }
 
-fn add(hasher: &mut SipHasher13, object: &Object, names: &str) {
-    names.split(' ').for_each(|name| add_one(hasher, object, name));
+fn add(hasher: &mut SipHasher13, object: &Object, names: &[&str]) {
+    names.iter().for_each(|name| add_one(hasher, object, name));
 }
 
 fn add_one(hasher: &mut SipHasher13, object: &Object, name: &str) {

@@ -12,7 +12,7 @@ use siphasher::sip128::{Hasher128, SipHasher13};
 
 use super::avro::Avro;
 use super::connect::Types;
-use super::object::{Object, bare_key};
+use super::object::{Object, bare_key, envelope_of};
 use super::old_row::Columns;
 use crate::faults::Unreadable;
 use crate::mapping::Hints;
@@ -111,7 +111,7 @@ impl KeyReader {
                 (String::from_utf8_lossy(bare_key(key).unwrap_or_default()), self.types_of(key), "")
             }
         };
-        let object = serde_json::from_str::<Object>(&text).ok();
+        let object = Object::of(&text).ok();
         let fields = match (&object, text.strip_prefix("Struct{")) {
             (Some(object), _) => Vec::from_iter(object.fields()),
             (_, Some(fields)) => {
@@ -155,8 +155,7 @@ impl KeyReader {
     }
 
     fn types_of(&mut self, key: &[u8]) -> &Types {
-        let envelope = serde_json::from_slice::<Object>(key).ok().filter(|it| it.has("payload"));
-        let schema = envelope.and_then(|it| it.json("schema").ok()?).unwrap_or_default();
+        let schema = envelope_of(key).and_then(|it| it.json("schema").ok()?).unwrap_or_default();
         if schema != self.0 {
             *self = Self(
                 schema.into(),
@@ -177,7 +176,7 @@ impl Row<'_, '_> {
         let is_delete = self.is_event && self.record.field("op")? == "d";
         let side = if is_delete { "before" } else { "after" };
         let Some(text) = self.record.text(side)?.filter(|_| self.is_event) else { return Ok(None) };
-        let Ok(row) = serde_json::from_str::<Object>(&text) else { return Ok(None) };
+        let Ok(row) = Object::of(&text) else { return Ok(None) };
         let has_filler = fields.iter().any(|it| self.is_filler(*it));
         if is_delete {
             return if has_filler { self.refuse_unlogged(fields, &row) } else { Ok(None) };
@@ -211,8 +210,7 @@ impl Row<'_, '_> {
 
     /// PostgreSQL logs only the columns of a table's replica identity, and Debezium fills in the rest, even in the key.
     fn refuse_unlogged(&self, fields: &[(&str, &str)], old: &Object) -> Result<Option<Filler>> {
-        let source =
-            self.record.json("source")?.and_then(|it| serde_json::from_str::<Object>(it).ok());
+        let source = self.record.json("source")?.and_then(|it| Object::of(it).ok());
         let is_postgres =
             source.is_some_and(|it| it.field("connector").is_ok_and(|it| it == "postgresql"));
         let others = old.fields().filter(|it| fields.iter().all(|key| key.0 != it.0));
@@ -269,7 +267,7 @@ pub fn key_of(key: &[u8]) -> Result<Key> {
         hasher.write(part);
         hasher.write_u8(0xff);
     };
-    match serde_json::from_slice::<Object>(key).ok().filter(|it| it.fields().next().is_some()) {
+    match Object::of_key(key).filter(|it| it.fields().next().is_some()) {
         Some(object) => object.fields().for_each(|it| add(it.1.as_bytes())),
         None => add(key),
     }

@@ -58,7 +58,7 @@ impl Columns<'_> {
 
     /// Whether the record's key is in JSON, and has the column at `place`. No update then changes that.
     pub fn is_in_key(&self, place: usize) -> bool {
-        let key = bare_key(self.key).and_then(|it| serde_json::from_slice::<Object>(it).ok());
+        let key = bare_key(self.key).and_then(|it| Object::of_key(it));
         key.is_some_and(|it| it.has(&self.names[place]))
     }
 

@@ -163,7 +163,7 @@ fn flatten<'a>(
 ) {
     if !json.starts_with(['{', '[']) {
         plain.push((name, json));
-    } else if let Some(object) = serde_json::from_str::<Object>(&json).ok().filter(|_| levels > 0) {
+    } else if let Some(object) = Object::of(&json).ok().filter(|_| levels > 0) {
         for (inner, json) in object.fields() {
             flatten(format!("{name}.{inner}").into(), json.to_owned().into(), levels - 1, plain);
         }

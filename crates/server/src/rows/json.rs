@@ -1,20 +1,21 @@
 //! Rows from JSON lines: one object on each line. A nested field is named by its path, as in `device.id`.
 //!
-//! The library finds the values and leaves them as text, so that no number is rounded.
+//! The values are found and left as text, so that no number is rounded.
 
 use std::borrow::Cow;
-use std::cell::RefCell;
 use std::fmt;
 use std::ops::Range;
 
 use serde::Deserializer;
 use serde::de::{DeserializeSeed, Error, MapAccess, Visitor};
 use serde_json::value::RawValue;
+use smallvec::SmallVec;
 
 use super::csv_record::{MAX_ROW_BYTES, too_long};
 use super::edition::Edition;
 use super::malformed::Malformed;
-use super::meaning::{FieldJudge, Vouched};
+use super::meaning::{Vouched, is_mark, judge_field};
+use super::members::members;
 use super::quoting::printable;
 use super::value::Value;
 
@@ -35,7 +36,6 @@ pub struct JsonRow {
     is_mended: bool,
     /// Whether every name and value could be decoded.
     is_whole: bool,
-    judge: RefCell<FieldJudge>,
     edition: Edition,
 }
 
@@ -122,10 +122,7 @@ impl JsonRow {
     }
 
     fn place_of(&self, wanted: &str) -> Place {
-        let named = |name| {
-            (0..self.fields.len()).filter(move |&at| self.name(at).eq_ignore_ascii_case(name))
-        };
-        let mut places = named(wanted);
+        let mut places = self.named(wanted);
         match (places.next().map(|at| (at, self.fields[at].kind)), places.next()) {
             (_, Some(_)) => Place::Flawed("is there twice"),
             (Some((_, Kind::Object | Kind::List | Kind::EmptyList)), _) => Place::Flawed(
@@ -137,7 +134,8 @@ impl JsonRow {
             (Some((at, _)), _) => Place::At(at),
             (None, _) if self.edition == Edition::First => Place::Absent,
             (None, _) => {
-                let mut parents = wanted.rmatch_indices('.').flat_map(|it| named(&wanted[..it.0]));
+                let mut parents =
+                    wanted.rmatch_indices('.').flat_map(|it| self.named(&wanted[..it.0]));
                 match parents
                     .next()
                     .map(|at| (self.fields[at].kind, self.fields[at].value.is_empty()))
@@ -199,6 +197,7 @@ impl JsonRow {
     }
 
     /// Its plain fields, wanted or not, with their names.
+    #[inline]
     pub fn fields(&self) -> impl Iterator<Item = (&str, Value<'_>)> {
         let plain = (0..self.fields.len()).filter(|&at| self.fields[at].kind.is_plain());
         plain.map(|at| (self.name(at), self.value_at(at)))
@@ -206,16 +205,14 @@ impl JsonRow {
 
     /// Fails if a field that is not wanted says that the row is deleted.
     pub fn judge(&self, vouched: &Vouched) -> Result<(), Malformed> {
-        let mut judge = self.judge.borrow_mut();
-        self.others().try_for_each(|at| judge.judge(self.name(at), self.value_at(at), vouched))
+        self.others().try_for_each(|at| judge_field(self.name(at), self.value_at(at), vouched))
     }
 
     /// A field that is not wanted, and whose name says that it marks deleted rows. The names within an object are left
     /// out, since that may be a map whose keys people choose.
     pub(super) fn mark(&self, vouched: &Vouched) -> Option<&str> {
-        let mut judge = self.judge.borrow_mut();
         let is_own = |at: &usize| self.fields[*at].is_outermost && self.fields[*at].kind.is_plain();
-        self.others().filter(is_own).map(|at| self.name(at)).find(|it| judge.is_mark(it, vouched))
+        self.others().filter(is_own).map(|at| self.name(at)).find(|it| is_mark(it, vouched))
     }
 
     /// The places of the fields that are not wanted.
@@ -223,10 +220,21 @@ impl JsonRow {
         (0..self.fields.len()).filter(|&at| !self.places.contains(&Place::At(at)))
     }
 
+    /// The places of the fields that have this name, in any case.
+    #[inline]
+    fn named(&self, name: &str) -> impl Iterator<Item = usize> {
+        let fields = self.fields.iter().enumerate().filter(|it| it.1.name.len() == name.len());
+        fields
+            .map(|it| it.0)
+            .filter(move |&at| self.name(at) == name || self.name(at).eq_ignore_ascii_case(name))
+    }
+
+    #[inline]
     fn name(&self, at: usize) -> &str {
         &self.names[self.fields[at].name.clone()]
     }
 
+    #[inline]
     fn value_at(&self, at: usize) -> Value<'_> {
         let text = &self.values[self.fields[at].value.clone()];
         match self.fields[at].kind {
@@ -250,17 +258,27 @@ struct Object<'a> {
 }
 
 impl Object<'_> {
-    fn read(self, json: &str) -> serde_json::Result<()> {
+    fn read(mut self, json: &str) -> serde_json::Result<()> {
+        let mut all = SmallVec::<[_; 16]>::new();
+        if members(json, |name, value| all.push((name, value))).is_some() {
+            return all.iter().try_for_each(|&(name, value)| self.add((name, false), value));
+        }
         let mut reader = serde_json::Deserializer::from_str(json);
         self.deserialize(&mut reader).and_then(|()| reader.end())
     }
 
-    /// Both the `key` and the value are `json`.
-    fn add(&mut self, key: &str, json: &str) -> serde_json::Result<()> {
+    /// The `name` is as it was written, and with its quotes only if it `may_have_escapes`.
+    #[inline]
+    fn add(
+        &mut self,
+        (name, may_have_escapes): (&str, bool),
+        json: &str,
+    ) -> serde_json::Result<()> {
         let (name_start, value_start) = (self.row.names.len(), self.row.values.len());
         if self.depth > 0 {
             // Each field repeats its object's name, so a short line could have huge names.
-            if name_start + self.path.len() + key.len() - 1 > MAX_ROW_BYTES && !self.is_wanted() {
+            let with_dot = if may_have_escapes { name.len() - 1 } else { name.len() + 1 };
+            if name_start + self.path.len() + with_dot > MAX_ROW_BYTES && !self.is_wanted() {
                 self.row.is_whole = false;
                 return Ok(());
             }
@@ -268,7 +286,10 @@ impl Object<'_> {
             self.row.names.push('.');
         }
         let JsonRow { names, values, fields, is_mended, is_whole, .. } = &mut *self.row;
-        *is_whole &= push_string(names, key);
+        match may_have_escapes {
+            true => *is_whole &= push_string(names, name),
+            false => names.push_str(name),
+        }
         let kind = match json.as_bytes() {
             b"null" => Kind::Null,
             [b'{', ..] => Kind::Object,
@@ -339,7 +360,7 @@ impl<'de> Visitor<'de> for Object<'_> {
 
     fn visit_map<A: MapAccess<'de>>(mut self, mut map: A) -> Result<(), A::Error> {
         while let Some((key, value)) = map.next_entry::<&RawValue, &RawValue>()? {
-            self.add(key.get(), value.get()).map_err(Error::custom)?;
+            self.add((key.get(), true), value.get()).map_err(Error::custom)?;
         }
         Ok(())
     }

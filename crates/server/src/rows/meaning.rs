@@ -10,7 +10,7 @@
 //! Each cell is judged by itself and its column's name. So a verdict does not depend on the other rows, or
 //! on how they were cut into batches.
 
-use std::collections::HashMap;
+use std::cell::RefCell;
 
 use tidewater_ledger::Timestamp;
 
@@ -186,34 +186,14 @@ pub(super) fn judge_field(name: &str, value: Value, vouched: &Vouched) -> Result
     Role::of(name).judge(name, value, vouched)
 }
 
-/// The same for many records. Working a name's role out takes longer than parsing its field, so that is done once.
-#[derive(Default)]
-pub(super) struct FieldJudge(HashMap<Box<str>, Role>);
-
-impl FieldJudge {
-    pub fn judge(&mut self, name: &str, value: Value, vouched: &Vouched) -> Result<(), Malformed> {
-        self.role(name).judge(name, value, vouched)
-    }
-
-    /// Whether its `name` alone says that a field marks deleted rows. Tools begin their own with an underscore.
-    pub fn is_mark(&mut self, name: &str, vouched: &Vouched) -> bool {
-        let is_mark = match self.role(name) {
-            Role::Deletion => true,
-            Role::Liveness | Role::Count | Role::Action | Role::Operation => name.starts_with('_'),
-            Role::State | Role::Unknown => false,
-        };
-        is_mark && !vouched.has_column(name)
-    }
-
-    fn role(&mut self, name: &str) -> Role {
-        self.0.get(name).copied().unwrap_or_else(|| {
-            let role = Role::of(name);
-            if self.0.len() < MOST_ROLES.0 && name.len() <= MOST_ROLES.1 {
-                self.0.insert(name.into(), role);
-            }
-            role
-        })
-    }
+/// Whether its `name` alone says that a field marks deleted rows. Tools begin their own with an underscore.
+pub(super) fn is_mark(name: &str, vouched: &Vouched) -> bool {
+    let is_mark = match Role::of(name) {
+        Role::Deletion => true,
+        Role::Liveness | Role::Count | Role::Action | Role::Operation => name.starts_with('_'),
+        Role::State | Role::Unknown => false,
+    };
+    is_mark && !vouched.has_column(name)
 }
 
 /// A row with a negative `delta`, or whose `op` is `delete`, takes something back. A mark of deletion then only says so again.
@@ -241,8 +221,24 @@ fn deleted(name: &str, value: Value) -> Malformed {
 }
 
 impl Role {
-    /// Tools put their own name before such a column's, so only its stem or its last word counts.
+    /// Working a name's role out takes longer than parsing its record, so each thread remembers some.
+    #[inline]
     fn of(name: &str) -> Self {
+        thread_local!(static KNOWN: RefCell<foldhash::HashMap<Box<str>, Role>> = RefCell::default());
+        KNOWN.with_borrow_mut(|known| {
+            known.get(name).copied().unwrap_or_else(|| {
+                let role = Self::work_out(name);
+                if known.len() == MOST_ROLES.0 {
+                    known.clear();
+                }
+                known.extend((name.len() <= MOST_ROLES.1).then(|| (name.into(), role)));
+                role
+            })
+        })
+    }
+
+    /// Tools put their own name before such a column's, so only its stem or its last word counts.
+    fn work_out(name: &str) -> Self {
         let letters =
             name.bytes().filter(u8::is_ascii_alphabetic).map(|it| it.to_ascii_lowercase());
         let letters = String::from_iter(letters.map(char::from));

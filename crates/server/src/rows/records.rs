@@ -41,8 +41,8 @@ impl Reading<'_> {
     }
 }
 
-/// Checks a row of some input, and adds it to the job's records.
-pub(super) type Encode = fn(Context, &[Value], &mut Vec<u8>) -> Result<(), Malformed>;
+/// Checks a row of some input, and adds it to the job's records if it is given those.
+pub(super) type Encode = fn(Context, &[Value], Option<&mut Vec<u8>>) -> Result<(), Malformed>;
 
 /// How a row's ids are read. With no `vouched`, any text passes, and nothing else does.
 #[derive(Clone, Copy)]

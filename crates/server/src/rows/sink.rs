@@ -122,7 +122,8 @@ impl<'r> Mapped<'r> {
         self.events += 1;
         let mapped = map(&mut self.mapper, &mut |row| {
             let context = Context { kinds: self.reading.kinds, vouched: Some(&self.taken) };
-            (self.encode)(context, row, &mut self.records.bytes).map(|()| self.records.rows += 1)
+            (self.encode)(context, row, Some(&mut self.records.bytes))
+                .map(|()| self.records.rows += 1)
         });
         mapped.map_err(|it| it.in_row(self.events))?;
         match self.bytes() {
