@@ -116,14 +116,14 @@ impl Change {
     pub(super) fn of_event(event: &Object, reader: &mut RowReader) -> Result<(Self, Result<()>)> {
         let (op, key) = (event.field("op")?, reader.columns.key);
         let source = event.json("source")?.filter(|it| *it != "null");
-        let source = source.map(serde_json::from_str::<Object>).transpose()?;
+        let source = source.map(Object::of).transpose()?;
         let connector = source.as_ref().and_then(|it| it.field("connector").ok());
         let number = |name| anyhow::Ok(event.text(name)?.and_then(|it| it.parse::<i64>().ok()));
         let read_at = number("ts_ms")?.unwrap_or(0);
         let (does, read) = match &*op {
             "c" | "r" | "u" => {
                 let after = event.text("after")?.context("it has no `after`")?;
-                let after = serde_json::from_str(&after)?;
+                let after = Object::of(&after)?;
                 if op == "u" {
                     debezium::refuse_unlogged_id(event, &after, connector.as_deref(), reader)?;
                 }
