@@ -58,7 +58,7 @@ impl Columns<'_> {
 
     /// Whether the record's key is in JSON, and has the column at `place`. No update then changes that.
     pub fn is_in_key(&self, place: usize) -> bool {
-        let key = bare_key(self.key).and_then(|it| Object::of_key(it));
+        let key = bare_key(self.key).and_then(Object::of_key);
         key.is_some_and(|it| it.has(&self.names[place]))
     }
 
