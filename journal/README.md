@@ -166,6 +166,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [fewer-cache-misses](fewer-cache-misses.md) | Tables that are searched in one cache line, and true prefetches, took 28% off the job's CPU for `payments` and 12% for `identity`. |
 | [fewer-hops](fewer-hops.md) | Judge a set as soon as its boundary is zero, and send short cuts round the distributed union-find. An ordinary epoch takes 4 to 7 hops and one wait, where it took up to 21 and two, but real machines show no gain yet. |
 | [first-version](first-version.md) | Start with the smallest id as the label. Renaming the giant ring took seconds. |
+| [flags-by-ring](flags-by-ring.md) | Each holder caches its flagged accounts under their rings, so an epoch reads only the flags that it touches. |
 | [freeing-text-ids](freeing-text-ids.md) | A code is released by the input alone, and its text is dropped later, when no read can name it. |
 | [fresh-rings](fresh-rings.md) | A design from a blank page does an ordinary change with a sixth of the CPU and a quarter of the bytes. Bounded trees remove its stalls on most awkward shapes, but its top is still one thread. |
 | [history-of-ghosts](history-of-ghosts.md) | Each epoch notes what it overwrites, and reads take a copy of the present back through those notes. Look-ups are as quick as with segments or quicker, but history costs twice the time and the bytes that we aimed at. |
@@ -209,6 +210,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [order-of-rows](order-of-rows.md) | On a timer, a batch that could lose to an acknowledged row is held until that row's epoch has closed. |
 | [posting-alerts](posting-alerts.md) | A command posts alerts one at a time, and keeps its progress in a file. Whatever it leaves out, it names. |
 | [setting-the-time-back](setting-the-time-back.md) | Sightings lapse by the clocks, but those that a leap lapses are kept until the running time would have lapsed them. An operator can then set the time back. |
+| [splitting-json](splitting-json.md) | One short scanner finds an object's members for `load`, HTTP and the connector, and leaves whatever is unusual to the library. That wins back what the new checks cost. |
 | [time-of-a-close](time-of-a-close.md) | The leader begins each entry with the latest time that a majority's clocks have reached. |
 | [typed-cells](typed-cells.md) | A comparison is made by value or refused, and a running feed skips a bad id where a load refuses it. |
 | [views-language](views-language.md) | The parser, binder and evaluator of views exist as a patch, and equal PostgreSQL. No table is stored yet, and nothing is within a user's reach. |

@@ -15,7 +15,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-recovery-refuses-rows-that-need-a-price](a-recovery-refuses-rows-that-need-a-price.md) | A recovery refuses the rows that need a price |
 | [an-emptied-cluster-stays-nearly-full](an-emptied-cluster-stays-nearly-full.md) | An emptied cluster stays nearly full |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
-| [flags-slow-every-epoch](flags-slow-every-epoch.md) | Every epoch takes time for each flagged account |
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
 | [hung-readers-hold-up-look-ups](hung-readers-hold-up-look-ups.md) | One node's hung reading threads hold up every look-up |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
@@ -259,6 +258,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [few-spares-relay-every-checkpoint](few-spares-relay-every-checkpoint.md) | After a mass failure, a few slow spares relay every checkpoint |
 | [field-after-a-fragment-corrupts-it](field-after-a-fragment-corrupts-it.md) | A field after the fragment corrupted every fragment that was sent to a peer |
 | [flag-is-taken-at-once-with-a-costly-row](flag-is-taken-at-once-with-a-costly-row.md) | A flag or a link is priced without a costly row that is taken at the same moment |
+| [flags-slow-every-epoch](flags-slow-every-epoch.md) | Every epoch took time for each flagged account |
 | [flood-of-one-link-fills-the-memory](flood-of-one-link-fills-the-memory.md) | A flood of changes to one link fills a node with history, and stops input |
 | [folder-overwritten-after-a-burst-votes](folder-overwritten-after-a-burst-votes.md) | A folder that was overwritten in place after a burst of writes lost batches |
 | [follower-far-behind-catches-up-slowly](follower-far-behind-catches-up-slowly.md) | A follower that was far behind caught up at two entries a sync |
