@@ -263,6 +263,17 @@ impl Context {
         self.generations_and_shadows().find(|record| record.generation == generation)
     }
 
+    /// Whether the ledger has ceased to hear one of a generation's members. During an election nothing is known.
+    pub fn lacks_a_member(&self, record: &GenerationRecord) -> bool {
+        self.ledger.leader().is_some()
+            && record.members.iter().any(|member| !self.ledger.reaches(member.node))
+    }
+
+    /// Whether that is so for every generation, so that no epoch can be announced.
+    pub fn is_at_a_standstill(&self) -> bool {
+        self.generations().next().is_some() && self.generations().all(|it| self.lacks_a_member(it))
+    }
+
     pub fn request(
         &mut self,
         waiter: Waiter,

@@ -9,6 +9,7 @@
 
 mod news;
 mod pending_change;
+mod precaution;
 mod proposal;
 mod seating;
 mod situation;
@@ -21,6 +22,7 @@ use std::time::Duration;
 use tidewater_ledger::{GenerationRecord, NodeId};
 
 use self::pending_change::PendingChange;
+use self::precaution::Precaution;
 use self::proposal::Proposal;
 use self::situation::Situation;
 use self::tenure::Tenure;
@@ -43,6 +45,7 @@ pub(crate) struct Leader {
     /// Whether a proposal is on its way. The next is decided only once its outcome is known.
     pub is_proposing: bool,
     pending: Option<PendingChange>,
+    precaution: Option<Precaution>,
     news: HeartbeatReply,
     /// The nodes whose last reply had any news, and which must be told when it is over.
     told: BTreeSet<NodeId>,
@@ -60,6 +63,7 @@ impl Leader {
             trimming: Trimming::default(),
             is_proposing: false,
             pending: None,
+            precaution: None,
             news: HeartbeatReply::default(),
             told: BTreeSet::new(),
             next_chase_at: cx.now,
@@ -161,10 +165,12 @@ impl Leader {
             return;
         }
         let change = next_change(&survey);
-        self.pending =
-            PendingChange::follow(self.pending.take(), change.as_ref(), &survey, situation);
+        self.precaution = Precaution::follow(self.precaution.take(), &survey, situation);
+        let (last, precaution) = (self.pending.take(), self.precaution.as_ref());
+        self.pending = PendingChange::follow(last, change.as_ref(), precaution, &survey, situation);
         self.news.left_out = news::left_out(situation, change.is_some());
-        self.news.moves = self.pending.as_ref().map(PendingChange::moves).unwrap_or_default();
+        let planned = || self.pending.as_ref().map(PendingChange::moves).unwrap_or_default();
+        self.news.moves = precaution.map_or_else(planned, Precaution::moves);
         self.scheduler.note_wait_for_close(cx, situation.awaits_close_in_vain(&self.news));
         let change = change.zip(self.pending.as_ref());
         let finding = change.as_ref().and_then(|(it, _)| failed.get(&it.blamed.first()?.0));

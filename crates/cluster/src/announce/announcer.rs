@@ -211,7 +211,8 @@ impl Announcer {
 
     /// Whether a generation other than this one keeps up, and so is serving the clients.
     pub fn is_covered(&self, cx: &Context, generation: Generation) -> bool {
-        cx.generations().any(|other| other.generation != generation && self.keeps_up(cx, other))
+        let mut others = cx.generations().filter(|other| other.generation != generation);
+        others.any(|other| self.keeps_up(cx, other) && !cx.lacks_a_member(other))
     }
 
     /// What the epochs since the last checkpoint took, and so about what a replay would.

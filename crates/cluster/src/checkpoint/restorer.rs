@@ -33,7 +33,8 @@ pub(crate) enum Haste {
     /// Another generation is serving the clients. If a checkpoint waits for this one, it may keep such a
     /// queue outside the idle window.
     Background(Option<Duration>),
-    Awaited,
+    /// Clients wait for it. It may keep such a queue.
+    Awaited(Duration),
 }
 
 pub(crate) struct Restorer {
@@ -106,12 +107,13 @@ impl Restorer {
         // One that has completed an epoch has restored. If it has since stopped, it may be frozen.
         let has_stopped =
             |other| announcer.advanced_at(other).is_some_and(|at| cx.now > at + CHECKUP_PATIENCE);
-        let is_second = !is_to_save
-            && cx.generations().any(|it| it.generation < generation && !has_stopped(it.generation));
+        let mut older = cx.generations().filter(|it| it.generation < generation);
+        let is_second =
+            !is_to_save && older.any(|it| !has_stopped(it.generation) && !cx.lacks_a_member(it));
         match announcer.is_covered(cx, generation) {
             true => Haste::Background(queue.filter(|_| is_to_save)),
             false if is_second && cx.now < self.began_at + HEAD_START => Haste::Second,
-            false => Haste::Awaited,
+            false => Haste::Awaited(LONGEST_QUEUE),
         }
     }
 
@@ -129,7 +131,7 @@ impl Restorer {
                 announcer.idle.time_left(cx.now, &cx.timings, false).max(queue),
                 MAX_BLOBS_IF_COVERED,
             ),
-            Haste::Awaited => (Some(LONGEST_QUEUE), MAX_BLOBS),
+            Haste::Awaited(queue) => (Some(queue), MAX_BLOBS),
         };
         let Some(time) = time.map(|time| time + cx.ledger.backoff()) else { return };
         let size = |cx: &Context, blob| cx.state().blob_bytes(blob).unwrap_or(0) as usize;
@@ -145,7 +147,7 @@ impl Restorer {
         {
             let (waiter, bytes) = (Waiter::Runtime(handle.generation), size(cx, blob));
             let ticket = cx.request(waiter, |ledger, now| match haste {
-                Haste::Awaited => ledger.read_awaited_chunk(blob, now),
+                Haste::Awaited(_) => ledger.read_awaited_chunk(blob, now),
                 _ => ledger.read_chunk(blob, now),
             });
             self.budget.start(ticket, bytes, cx.now);

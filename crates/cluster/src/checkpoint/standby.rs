@@ -17,6 +17,7 @@ use super::survivors::Survivors;
 use crate::announce::Announcer;
 use crate::context::Context;
 use crate::driver::{BuildEngine, EngineHandle};
+use crate::timing::LONGEST_QUEUE;
 
 #[derive(Default)]
 pub(crate) struct Standby {
@@ -59,13 +60,20 @@ impl Standby {
         }
         // A generation does not wait for others' workers, and only its own reads can be reported as stuck.
         let since = if is_awaited { round.progressed_at } else { round.wanted_at };
-        let is_useless =
-            cx.now > since + cx.config.failure_timeout || (is_awaited && !are_all_in(given));
+        // At a standstill, the workers that the leader names now are the ones that clients will wait for.
+        let is_pressing = !incoming.is_empty() && cx.is_at_a_standstill();
+        let is_useless = cx.now > since + cx.config.failure_timeout
+            || if is_awaited { !are_all_in(given) } else { is_pressing && !are_all_in(incoming) };
         round.restorer.inherit(cx, &round.handle, survivors, &[]);
         if round.handle.engine.failure().is_some() {
             self.failed_at = Some(round.cut);
         } else if !is_useless && !round.restorer.is_done() {
-            let haste = if is_awaited { Haste::Awaited } else { Haste::Background(None) };
+            let haste = match is_awaited {
+                true => Haste::Awaited(LONGEST_QUEUE),
+                // The leader waits for a member whose heartbeats are late, so this must not delay them.
+                false if is_pressing => Haste::Awaited(cx.config.heartbeat_interval / 2),
+                false => Haste::Background(None),
+            };
             return round.restorer.advance(cx, &round.handle, announcer, haste);
         }
         let Round { handle, cut, blobs, mut workers, restorer, .. } =

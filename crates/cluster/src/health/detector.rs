@@ -16,7 +16,7 @@ use crate::builds::mixed_builds;
 use crate::checkpoint::{DiskSpace, cost};
 use crate::context::Context;
 use crate::placement::{
-    NodeHealth, Presence, Running, Survey, holders_of_checkpoint, most_members,
+    NodeHealth, Presence, Running, Survey, holders_of_checkpoint, is_lopsided, most_members,
 };
 use crate::protocol::{Blocker, Body, Heartbeat, MemberStatus, Place, Position, Signals, Symptom};
 use crate::timing::{LASTING_LOSS, SLOW_LEADER, WAIT_AFTER_LOSS, WAIT_FOR_WORKERS};
@@ -238,6 +238,10 @@ impl FailureDetector {
         Some((record.generation, statuses.map(|it| Some(it?.read_to)).min()??))
     }
 
+    pub fn has_heard_since(&self, node: NodeId, time: Duration) -> bool {
+        self.heartbeat(node).is_some() && self.entries[node.index()].heard_at > time
+    }
+
     pub fn is_heartbeat_overdue(&self, cx: &Context, node: NodeId) -> bool {
         self.entries.get(node.index()).is_some_and(|entry| entry.is_heartbeat_overdue(cx))
     }
@@ -373,6 +377,9 @@ impl FailureDetector {
                     >= cx.state().checkpoints().first_untrimmed()
                     && self.find_member(record, |it| it.overtaken && !it.is_recovering).is_some(),
                 threshold: self.burdens.threshold(cx, (announcer, race), record, bytes_per_second),
+                as_owner: (cx.generation(record.generation).map(|it| it.generation))
+                    .filter(|&it| cx.state().checkpoints().is_owner(it)),
+                is_lopsided: is_lopsided(record, cx.config.workers),
             })
         };
         let damaged = self.damaged().filter(|&it| cx.state().membership().is_voter(it)).count();

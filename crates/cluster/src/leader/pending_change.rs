@@ -5,6 +5,7 @@ use std::time::Duration;
 use tidewater_ledger::{Cut, NodeId, Stage};
 use tidewater_progress::{Epoch, WorkerId};
 
+use super::precaution::Precaution;
 use super::seating::Seating;
 use super::situation::Situation;
 use crate::builds::is_seal_put_off;
@@ -27,7 +28,7 @@ pub(super) struct PendingChange {
     since: Duration,
     /// The sealed checkpoint at that time.
     checkpoint: Option<Cut>,
-    /// It is settled ahead unless the change is urgent, so that members can fetch their new workers.
+    /// It is settled ahead, so that members can fetch their new workers. An urgent change has only its precaution's.
     seating: Option<Seating>,
     /// Whether they have.
     is_prepared: bool,
@@ -41,6 +42,7 @@ impl PendingChange {
     pub fn follow(
         last: Option<Self>,
         change: Option<&Change>,
+        precaution: Option<&Precaution>,
         survey: &Survey,
         situation: Situation,
     ) -> Option<Self> {
@@ -60,7 +62,9 @@ impl PendingChange {
             is_prepared: false,
             cuts_since_prepared: Vec::new(),
         });
-        if !is_urgent && !pending.seating.as_ref().is_some_and(|it| it.will_do_for(change)) {
+        if is_urgent {
+            pending.seating = precaution.and_then(|it| it.seating_for(cx, change));
+        } else if !pending.seating.as_ref().is_some_and(|it| it.will_do_for(change)) {
             pending.seating = Some(Seating::of(change, situation));
         }
         let moves = pending.moves();

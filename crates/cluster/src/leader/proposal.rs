@@ -108,6 +108,7 @@ fn on_the_same_nodes(
         members: saver.members.clone(),
         spares: Vec::new(),
         is_urgent: true,
+        is_awaited: false,
         blamed: Vec::new(),
         reason: format!("saving the closed epochs, {purpose}"),
     };

@@ -6,7 +6,7 @@ use tidewater_progress::WorkerId;
 use super::situation::Situation;
 use crate::health::{recent_takers, shares};
 use crate::placement::{
-    Burdens, Change, SlowNode, assign_ranks, give_the_root_a_share, holders_in,
+    Aim, Burdens, Change, SlowNode, assign_ranks, give_the_root_a_share, holders_in,
     holders_of_checkpoint, place_workers, spread_the_helpers,
 };
 
@@ -42,17 +42,25 @@ impl Seating {
             burden: &|node| detector.burden(cx, node),
             slowness: &|node| detector.slowness(cx, node) + stolen(node),
         };
+        let aim = match change.is_urgent {
+            true if change.is_awaited => Aim::ShortestRestore,
+            true => Aim::Recovery,
+            false => Aim::EvenShares,
+        };
+        let before = holders_in(state, change.replica, cx.config.workers);
         assign_ranks(&mut members, &burdens, &mut held[0]);
+        if aim == Aim::ShortestRestore {
+            held = before.iter().map(|&node| vec![node]).collect();
+        }
         // Otherwise worker 0 would get whichever seat the others leave.
         if burdens.are_measured && !change.is_urgent && held[0].is_empty() {
             held[0].extend(members.last().map(|it| it.node));
         }
-        let before = holders_in(state, change.replica, cx.config.workers);
         let mut holders = match state.format() {
             // The last release must be able to read the plans of an upgrade that is undone.
             ..16 => Vec::new(),
             _ if members.is_empty() => before.clone(),
-            _ => place_workers(&members, &slow_nodes, &held, change.is_urgent),
+            _ => place_workers(&members, &slow_nodes, &held, aim),
         };
         if burdens.are_measured && !change.is_urgent {
             spread_the_helpers(&mut holders, &members, &burdens);

@@ -16,7 +16,8 @@ mod spares;
 
 pub(crate) use self::mixed::Mixed;
 pub(crate) use self::plan::{
-    Cause, Plan, SlowNode, first_epoch, holders_in, holders_of_checkpoint, place_workers, placement,
+    Aim, Cause, Plan, SlowNode, first_epoch, holders_in, holders_of_checkpoint, is_lopsided,
+    place_workers, placement,
 };
 pub(crate) use self::planner::{Change, NodeHealth, Presence, Running, Survey, next_change};
 pub(crate) use self::ranks::{Burdens, assign_ranks, give_the_root_a_share, spread_the_helpers};

@@ -105,22 +105,51 @@ pub(crate) fn holders_in(state: &State, replica: u32, workers: u32) -> Vec<NodeI
     }
 }
 
-/// The member that is to hold each worker, given the nodes that hold it now. If that `is_urgent`, a large
-/// replica gives up some balance for a shorter restore.
+/// Whether a small replica's shares are less even than they could be. A large one stays as a failure has left it.
+pub(crate) fn is_lopsided(record: &GenerationRecord, workers: u32) -> bool {
+    let members = record.members.len();
+    let unevenness = |ranks: Vec<Rank>| {
+        let mut shares = vec![0_u64; members];
+        ranks.iter().for_each(|rank| shares[rank.index()] += 1);
+        shares.iter().map(|it| it * it).sum::<u64>()
+    };
+    let even = || deal(&limits(&record.members, &Plan::of(record).slow_nodes, workers), workers);
+    members > 0
+        && !Topology::of(members).has_spares()
+        && unevenness(placement(record, workers)) > unevenness(even())
+}
+
+/// What a deal of the workers is for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Aim {
+    EvenShares,
+    /// A large replica gives up some balance for a shorter restore.
+    Recovery,
+    /// So does a small one, until it is [evened out](is_lopsided). And a slow member keeps the workers that it has.
+    ShortestRestore,
+}
+
+/// The member that is to hold each worker, given the nodes that hold it now.
 pub(crate) fn place_workers(
     members: &[Member],
     slow_nodes: &[SlowNode],
     holders: &[Vec<NodeId>],
-    is_urgent: bool,
+    aim: Aim,
 ) -> Vec<NodeId> {
-    let (ranks, limits) = (ranks(members), limits(members, slow_nodes, holders.len() as u32));
+    let (ranks, mut limits) = (ranks(members), limits(members, slow_nodes, holders.len() as u32));
     let as_ranks =
         |nodes: &Vec<NodeId>| nodes.iter().filter_map(|it| ranks.get(it)).copied().collect();
     let held = Vec::from_iter(holders.iter().map(as_ranks));
     // Workers that nobody has held were not saved together. Rounds keep the first few, which are the busiest, apart.
     let is_new = holders.iter().all(Vec::is_empty);
-    if is_new || !is_urgent || !Topology::of(members.len()).has_spares() {
+    let is_small = !Topology::of(members.len()).has_spares();
+    if is_new || aim == Aim::EvenShares || (aim == Aim::Recovery && is_small) {
         return nodes_of(deal_around(&limits, &held), members);
+    }
+    if aim == Aim::ShortestRestore {
+        let mut shares = vec![0; members.len()];
+        held.iter().flatten().for_each(|rank: &Rank| shares[rank.index()] += 1);
+        limits.iter_mut().zip(shares).for_each(|(limit, share)| *limit = share.max(*limit));
     }
     let mut order = Vec::from_iter(0..holders.len());
     order.sort_by_key(|&worker| holders[worker].first());
@@ -162,7 +191,7 @@ mod tests {
         for (members, workers) in [(18, 72), (24, 96), (57, 512)] {
             let member = |node| Member { node: NodeId(node), incarnation: Incarnation(1) };
             let all = Vec::from_iter((0..members).map(member));
-            let holders = place_workers(&all, &[], &vec![Vec::new(); workers], true);
+            let holders = place_workers(&all, &[], &vec![Vec::new(); workers], Aim::Recovery);
             assert_eq!(holders[0], NodeId(members - 1));
             assert_eq!(BTreeSet::from_iter(&holders[..7]).len(), 7, "{holders:?}");
         }

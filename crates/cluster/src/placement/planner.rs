@@ -11,6 +11,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tidewater_ledger::{Incarnation, Member, NodeId, Topology};
+use tidewater_progress::Generation;
 
 use super::cover::BadLinks;
 use super::homes::{homes_by_zone, match_to_replicas};
@@ -71,6 +72,10 @@ pub(crate) struct Running {
     pub overtaken: bool,
     pub has_guessed_wrong: bool,
     pub threshold: Threshold,
+    /// Its generation, if its state descends from the sealed checkpoint, so that its survivors can roll back.
+    pub as_owner: Option<Generation>,
+    /// Whether its workers were dealt unevenly for the sake of a quick restore, and should not stay so.
+    pub is_lopsided: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -112,6 +117,9 @@ pub(crate) struct Change {
     pub spares: Vec<Member>,
     /// Whether the replica is getting nowhere as it is.
     pub is_urgent: bool,
+    /// Whether every replica of a large cluster is, and this one is to be mended first. If it has memory to spare, all
+    /// that counts then is how soon it can announce.
+    pub is_awaited: bool,
     pub blamed: Vec<(NodeId, Cause)>,
     pub reason: String,
 }
@@ -128,16 +136,27 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
     let mut layout = survey.layout(&partitioned)?;
     layout.resize(survey.replicas.len(), BTreeSet::new());
     let is_divided = layout.iter().filter(|wanted| !wanted.is_empty()).count() > 1;
+    // Any other must fetch all of its state. Of several owners, the younger may have yet to restore.
+    let owners = survey.replicas.iter().zip(0..).filter_map(|(it, at)| Some((it.as_owner?, at)));
+    let quickest = owners.min().map(|(_, replica)| replica);
+    let is_stalled =
+        survey.replicas.iter().zip(&faults).all(|(it, why)| it.members.is_empty() || why.is_some());
+    // When replicas merge, most workers move whatever is done.
+    let keeps_its_home = is_divided || survey.wanted == 1;
+    let awaited = quickest
+        .filter(|_| is_stalled && keeps_its_home && Topology::of(survey.voters()).has_spares());
     let (mut changes, mut stops) = (Vec::new(), Vec::new());
     for (replica, (home, fault)) in layout.into_iter().zip(faults).enumerate() {
-        let current = &survey.replicas[replica].members;
+        let Running { members: current, threshold, is_lopsided, .. } = &survey.replicas[replica];
+        let is_awaited = awaited == Some(replica as u32) && !home.is_empty();
         let is_sound = fault.is_none() && !current.is_empty();
         let wanted = survey.without_spares(
             home.clone(),
-            is_divided,
+            (is_divided, is_awaited),
             is_sound.then_some(&survey.replicas[replica]),
         );
-        let is_unchanged = wanted == current.iter().map(|member| member.node).collect();
+        let is_unchanged = wanted == current.iter().map(|member| member.node).collect()
+            && !(*is_lopsided && threshold.allows_a_swap());
         let others = survey.replicas.iter().enumerate().filter(|it| it.0 != replica);
         let is_blocked = others.flat_map(|it| &it.1.members).any(|it| wanted.contains(&it.node));
         // When nodes change homes, replicas can each wait for another's. One must stop first, and
@@ -148,6 +167,7 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
                 members: Vec::new(),
                 spares: Vec::new(),
                 is_urgent: fault.is_some(),
+                is_awaited: false,
                 blamed: Vec::new(),
                 reason: "making way for another replica".to_owned(),
             };
@@ -163,12 +183,15 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
             Fault { blamed: Vec::new(), reason: reason.to_owned() }
         });
         let spares = home.difference(&wanted).filter_map(|&node| survey.member(node)).collect();
+        // Input is admitted only for even shares, so uneven ones need room to spare.
+        let is_awaited = is_awaited && wanted.len() >= 2 * survey.fewest_that_hold;
         let members = wanted.into_iter().filter_map(|node| survey.member(node)).collect();
         changes.push(Change {
             replica: replica as u32,
             members,
             spares,
             is_urgent,
+            is_awaited,
             blamed,
             reason,
         });
@@ -179,7 +202,10 @@ pub(crate) fn next_change(survey: &Survey) -> Option<Change> {
     let is_surplus = |change: &Change| change.replica as usize >= survey.wanted;
     changes.retain(|it| it.is_urgent || !it.members.is_empty() || running > 1 || is_surplus(it));
     changes.retain(|change| change.is_urgent || !survey.has_unreadable);
-    changes.into_iter().min_by_key(|it| (!it.is_urgent, !it.is_urgent && !survey.is_pressing(it)))
+    changes.into_iter().min_by_key(|it| {
+        let is_quickest = Some(it.replica) == quickest && !it.members.is_empty();
+        (!it.is_urgent, !if it.is_urgent { is_quickest } else { survey.is_pressing(it) })
+    })
 }
 
 impl Survey {
@@ -497,7 +523,7 @@ impl Survey {
     fn without_spares(
         &self,
         home: BTreeSet<NodeId>,
-        is_divided: bool,
+        (is_divided, is_awaited): (bool, bool),
         sound: Option<&Running>,
     ) -> BTreeSet<NodeId> {
         let (voters, replicas) = (self.voters(), self.wanted);
@@ -515,7 +541,9 @@ impl Survey {
             members: it.members.iter().map(|member| member.node).collect(),
             threshold: it.threshold,
         });
-        let burden = |node| self.health(node).burden;
+        // Clients would wait longer for a spare to fetch a survivor's workers than for any burden.
+        let is_kept = |node| is_awaited && self.health(node).can_roll_back;
+        let burden = |node| if is_kept(node) { 0 } else { self.health(node).burden };
         // A merged replica has a restore and a backlog to get through. But even a bare majority keeps some
         // spares, since a leader that had to restore as well would lose its office.
         let merged = (replicas * self.most_members).min(fewest - fewest / 8).max(self.most_members);

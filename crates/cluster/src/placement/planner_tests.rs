@@ -91,6 +91,22 @@ fn a_long_recovery_gets_every_node_that_is_left_unless_a_replica_is_sound() {
 }
 
 #[test]
+fn of_several_broken_replicas_the_oldest_that_can_roll_back_is_mended_first() {
+    for (nodes, is_large) in [(16, false), (32, true)] {
+        let mut survey = settled(nodes, 4);
+        survey.replicas[1].as_owner = Some(Generation(9));
+        survey.replicas[2].as_owner = Some(Generation(3));
+        let first = |survey: &Survey| next_change(survey).map(|it| (it.replica, it.is_awaited));
+        set(&mut survey, &[4, 5, 6], Presence::Gone);
+        assert_eq!(first(&survey), Some((2, false)), "the last replica serves the clients");
+        set(&mut survey, &[7], Presence::Gone);
+        assert_eq!(first(&survey), Some((2, is_large)));
+        survey.fewest_that_hold = nodes / 8;
+        assert_eq!(first(&survey), Some((2, false)), "uneven shares might not fit");
+    }
+}
+
+#[test]
 fn a_lone_member_does_not_pass_for_sound_for_having_no_links_to_other_members() {
     let mut survey = settled(3, 2);
     survey.replicas[0] = Running::default();

@@ -35,6 +35,10 @@ pub(crate) struct Threshold {
 impl Threshold {
     pub const NEVER: Threshold =
         Threshold { least_gain: u32::MAX, least_burden: 0, is_pressing: false };
+
+    pub fn allows_a_swap(self) -> bool {
+        self.least_gain < Threshold::NEVER.least_gain
+    }
 }
 
 /// A generation that works.

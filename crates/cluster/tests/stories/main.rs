@@ -26,6 +26,7 @@ mod reserves;
 mod rollouts;
 mod saving;
 mod space;
+mod standstills;
 mod stragglers;
 mod strangers;
 mod thin_links;

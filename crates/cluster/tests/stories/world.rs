@@ -90,6 +90,7 @@ struct Machine {
     /// Each with the time at which it is done.
     reads: VecDeque<(Duration, Task)>,
     reads_begun: usize,
+    chunks_loaded: usize,
     /// See [`World::cap_link`].
     uplink: Option<Uplink>,
     /// See [`World::cap_downlink`]. Each packet has its sender.
@@ -462,6 +463,11 @@ impl World {
         self.machines[node as usize].reads_begun
     }
 
+    /// How many chunks of checkpoints a node has loaded.
+    pub fn chunks_loaded(&self, node: u32) -> usize {
+        self.machines[node as usize].chunks_loaded
+    }
+
     /// Does something to a node, and waits for nothing.
     pub fn act<T>(&mut self, node: u32, act: impl FnOnce(&mut Node, Duration) -> T) -> T {
         act(self.machines[node as usize].node.as_mut().unwrap(), self.now)
@@ -794,7 +800,10 @@ impl Machine {
                     self.reads.push_back((begins_at + self.read_takes, task));
                     self.reads_begun += 1;
                 }
-                Effect::Run(task) => node.task_done(task.run(), now),
+                Effect::Run(task) => {
+                    self.chunks_loaded += usize::from(task.restored_engine().is_some());
+                    node.task_done(task.run(), now);
+                }
                 Effect::Answer { ticket, result } => drop(self.answers.insert(ticket, result)),
                 Effect::Announce { announcement: Announcement { epoch, digest, .. }, .. } => {
                     let of_epoch =

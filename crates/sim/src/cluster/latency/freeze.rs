@@ -14,12 +14,12 @@ use crate::cluster::scenario::Prices;
 use crate::cluster::simulation::Simulation;
 
 /// How long `epoch` takes if so many machines freeze once its producers know that it has closed. The leader is
-/// one of them. The producers then turn to those that are left.
+/// one of them, unless the fault `spares_leader`. The producers then turn to those that are left.
 pub fn time_a_recovery(
     sim: &mut Simulation,
     producers: &mut Producers,
     epoch: Epoch,
-    frozen: u32,
+    (frozen, spares_leader): (u32, bool),
 ) -> Result<Duration, Violation> {
     producers.send(sim, epoch, sim.now() + PERIOD)?;
     let knows = |sim: &Simulation, node| sim.world.node(node).ledger().state().open_epoch() > epoch;
@@ -29,7 +29,7 @@ pub fn time_a_recovery(
     let (began, leader) = (sim.now(), sim.world.leader());
     let mut nodes = Vec::from_iter(sim.world.scenario.nodes());
     Random::new(sim.world.scenario.seed, "frozen").shuffle(&mut nodes);
-    nodes.sort_by_key(|node| Some(*node) != leader);
+    nodes.sort_by_key(|node| (Some(*node) == leader) == spares_leader);
     let survivors = nodes.split_off(frozen as usize);
     nodes.iter().for_each(|it| sim.world.machines[it.index()].paused_until = began + seconds(3600));
     let announced = |sim: &Simulation| {
@@ -55,8 +55,9 @@ fn tell_of_a_period(sim: &mut Simulation, node: NodeId) -> Verdict {
     let all = MachineFigures::read(&mut sim.world, 1);
     let (median, busiest) = (&all[all.len() * 3 / 4], &all[all.len() - 1]);
     let status = sim.world.node(node).status();
-    let first =
-        Vec::from_iter(status.generations.iter().map(|it| (it.nodes.len(), it.first_epoch)));
+    let first = Vec::from_iter(
+        status.generations.iter().map(|it| (it.generation, it.nodes.len(), it.first_epoch)),
+    );
     let blocker = status.holding_back.map(|it| (it.epoch, it.reason));
     sim.world.log(format_args!("generations {first:?}, {blocker:?}; {median}"));
     sim.world.log(format_args!("{:?} leads, and the busiest is {busiest}", sim.world.leader()));

@@ -65,6 +65,9 @@ pub struct Trial {
     /// Freeze only so many machines
     #[arg(long, value_name = "MACHINES", requires = "freeze")]
     pub frozen: Option<u32>,
+    /// Leave the leader out of the freeze
+    #[arg(long, requires = "freeze")]
+    pub spare_leader: bool,
     /// After the freeze, have the producers send all that they owe, and time how long it takes to catch up
     #[arg(long, requires = "freeze")]
     pub catch_up: bool,
@@ -200,7 +203,7 @@ impl Trial {
         let loss = self.lose_member.map(lose).transpose()?;
         let (takers, origin) = (producers.nodes.clone(), sim.now() + PERIOD);
         let minority = (self.machines - 1) / 2;
-        let frozen = self.frozen.unwrap_or(minority).min(minority);
+        let frozen = (self.frozen.unwrap_or(minority).min(minority), self.spare_leader);
         let freeze = || time_a_recovery(sim, &mut producers, Epoch(last + 1), frozen);
         let stall = self.freeze.then(freeze).transpose()?;
         let thaw = |away| time_a_return(sim, &mut producers, (last + 2, origin), seconds(away));
