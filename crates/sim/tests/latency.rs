@@ -227,6 +227,13 @@ fn slower_machines_recover_in_time_with_a_minute_of_epochs_unsaved() {
 }
 
 #[test]
+fn the_loss_of_members_in_all_four_replicas_stops_announcements_for_under_five_seconds() {
+    let flags = "--machines 128 --replicas 4 --epochs 4 --weight 1024 --freeze --frozen 16";
+    let figures = &run_seeds(&format!("{flags} --spare-leader"), 1)[0];
+    assert!(figures.stall.unwrap() < Duration::from_secs(5), "{figures:#}");
+}
+
+#[test]
 fn a_minority_that_returns_under_load_holds_up_no_epoch() {
     let flags = "latency --machines 16 --epochs 4 --weight 512 --freeze --thaw 20";
     let figures = Trial::parse_from(flags.split(' ')).run().unwrap();

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tidewater_cluster::Config;
 use tidewater_progress::Generation;
 
-use crate::seconds;
 use crate::world::World;
+use crate::{job, seconds};
 
 const NODES: u32 = 36;
 const MIB: u64 = 1 << 20;
@@ -31,9 +31,11 @@ struct Story {
 
 impl Story {
     fn begin(worker_mib: u64) -> Story {
-        let mut world = World::new(NODES, three_replicas);
+        let mut world = World::running(job::keeping_cargo(), NODES, three_replicas);
         world.worker_bytes = worker_mib * MIB;
         let leader = world.leader(0);
+        // So that every worker has something to fetch.
+        world.request(leader, |node, now| node.submit(job::cargo(0), now)).unwrap();
         for _ in 0..7 {
             world.finish_epochs(leader, 1);
             world.run_for(Duration::from_millis(300));
