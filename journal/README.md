@@ -78,6 +78,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [ledger](ledger.md) | Every node votes in one Raft group, and holds a fragment of every payload. |
 | [losing-replicas](losing-replicas.md) | A replica that is late in three epochs, and behind another, leaves its slow machines at once. Three or more replicas take only the machines that their workers need. |
 | [membership](membership.md) | Copy every blob for a new set of nodes before that set has any say. |
+| [mending-one-replica-first](mending-one-replica-first.md) | When every replica has lost members, mend the chain's owner first, give each of its members at most one lost worker, and fetch those while the failure timeout runs. |
 | [old-disks](old-disks.md) | Record each start and each confirmation in the ledger, so that an empty or old disk cannot vote as its former self. |
 | [one-handshake](one-handshake.md) | Let the ledger decide when a connection opens, on the proof of a ping and not of a sleep, so that a resumed machine can be simulated. |
 | [one-way-to-plan](one-way-to-plan.md) | We built a single ledger command that plans any checkpoint, and have not merged it. |

@@ -15,8 +15,8 @@ simulator gave 13 to 15 s for the same fault, and showed where they went:
 | Restoring | 9 to 10 | Replica 0 went first, and the others waited for it. It seldom owns the chain, so it fetched all 92 workers. |
 | Replaying | 1.6 to 3.2 | 7 to 11 epochs since the sealed cut |
 
-The owner could have rolled back all but a few workers. But even then each spare took all four workers of the member that
-it replaced, which is as much as any member fetches in a whole restore.
+The owner could have rolled back all but a few workers. But even then each spare took all four workers of the member
+that it replaced, which is as much as any member fetches in a whole restore.
 
 The simulator charges nothing for loading state, so we timed that on three local nodes, with workers of the full size
 (`ordinary` at scale 0.033, a chain of 132 MB for each). Loading one took 0.8 s and 1.5 core-seconds, of which a sixth
@@ -50,15 +50,17 @@ than the others, to rebuild the indexes that are not saved. A survivor pays that
 | The lost workers are spread | 7.7 | 6.2 | 8.5 | 7.8 |
 | They are fetched ahead | 5.7 | 5.2 | 7.3 | 6.6 |
 
+With two replicas of 184 workers, seed 11 went from 10.4 s to 5.2.
+
 The second change is within the noise. We kept it because the third and fourth rely on the same test.
 
 ## What failed
 
 **The first fetch ahead fed on itself.** It kept a restore's usual queue of 750 ms, and the leader feared every node
-that the ledger did not hear. On noisy machines of half the speed, the fetchers themselves fell silent for a second.
-The leader then dealt again, nine times in 4 s, and each deal threw away what had been fetched. The stall was 23 s, where
-it had been 25. Now the queue is half a heartbeat's interval, and a node that has been heard since the standstill began
-is left to the failure timeout. That run then took 12 s, of which 7 were its replay.
+that the ledger did not hear. On noisy machines of half the speed, the fetchers themselves fell silent for a second. The
+leader then dealt again, nine times in 4 s, and each deal threw away what had been fetched. The stall was 23 s, where it
+had been 25. Now the queue is half a heartbeat's interval, and a node that has been heard since the standstill began is
+left to the failure timeout. That run then took 12 s, of which 7 were its replay.
 
 ## Not built
 
