@@ -1,6 +1,7 @@
 """`load` succeeds only if its rows are in force, in their order, whatever came before."""
 
 import json
+import os
 import random
 import subprocess
 from collections.abc import Iterator
@@ -168,6 +169,36 @@ def test_a_skipped_file_whose_link_has_gone_is_refused(node: Loader, name: str, 
     assert "loaded already" in node.load(*words)
     unlink(node)
     node.refuse("with a new `--tag`", *words)
+
+
+@pytest.mark.parametrize(("name", "text"), [("links", "from,to\n7,9\n"), ("sightings", f"from,to,until\n7,9,{FAR}\n")])
+@pytest.mark.parametrize("later", ["monday.csv", "tuesday.csv"])
+def test_a_folders_new_file_does_not_pass_for_an_old_one_whose_link_has_gone(
+    node: Loader, name: str, text: str, later: str
+) -> None:
+    words, monday = ("inbox", "--input", name), node.folder / "inbox/monday.csv"
+    node.write("inbox/monday.csv", text)
+    os.utime(monday, (0, 0))
+    node.load(*words)
+    unlink(node)
+    assert "loaded already" in node.load(*words)
+    monday.unlink()
+    node.write(f"inbox/{later}", text)
+    node.refuse(f"inbox/{later} were loaded before", *words)
+    node.refuse("would now change", *words, node.write("new.csv", text.replace("7,9", "1,2")))
+    node.refuse("would now change", *words, "--at", "now")
+    node.load(*words, "--skip-loaded")
+    node.load(f"inbox/{later}", *words[1:], "--tag", "again")
+    assert pairs(node, name) == [(1, 2), (7, 9)]
+
+
+def test_a_copy_of_a_growing_folder_is_taken_though_its_later_files_take_links_back(node: Loader) -> None:
+    days = ["7,9,1\n1,2,1\n", "7,9,-1\n3,4,1\n", "1,2,-1\n5,6,1\n"]
+    for today in range(len(days)):
+        for day in range(today + 1):
+            node.write(f"copy-{today}/{day}.csv", "from,to,delta\n" + days[day])
+        node.load(f"copy-{today}", "--new")
+    assert node.rows() == [(3, 4, 1), (5, 6, 1)]
 
 
 def test_a_skipped_removal_is_refused_only_if_its_pair_has_changed_since(node: Loader) -> None:

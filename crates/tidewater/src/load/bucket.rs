@@ -95,6 +95,10 @@ impl Object {
         self.listed.size
     }
 
+    pub fn written_at(&self) -> std::time::SystemTime {
+        self.listed.last_modified.into()
+    }
+
     /// Fails if the object is no longer the one that was listed.
     pub fn download(&self) -> Result<File> {
         let ObjectMeta { location, size, e_tag, .. } = &self.listed;

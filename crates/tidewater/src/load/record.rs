@@ -44,6 +44,9 @@ pub struct Record {
     /// Likewise its [folders](CheckedFile::folders).
     #[serde(skip_serializing_if = "Option::is_none")]
     pub folders: Option<(u16, u32)>,
+    /// Likewise its [writing](super::Source::writing). Release 0.6 kept none.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub writing: Option<u32>,
     pub rows: u64,
     /// The cluster that gave the acknowledgements.
     cluster: String,
@@ -149,6 +152,7 @@ impl Record {
             opening,
             contents: file.contents,
             folders: file.folders,
+            writing: Some(file.source.writing()?),
             rows: file.rows,
             cluster,
             batches: 0,

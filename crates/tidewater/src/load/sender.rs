@@ -59,6 +59,8 @@ pub struct Saved {
     pub was_loaded: bool,
     /// Whether it sent them to a cluster that this one was made from.
     pub is_of_ancestor: bool,
+    /// The [writing](super::Source::writing) of the file that its rows first came from, if that is known.
+    pub writing: Option<u32>,
 }
 
 struct Unsaved {
@@ -210,10 +212,13 @@ impl Sender {
             if oldest.batches.is_empty() {
                 oldest.lanes.iter().try_for_each(Lane::finish).context(path)?;
                 let Unsaved {
-                    file, record: Record { epoch, is_of_ancestor, .. }, was_loaded, ..
+                    file,
+                    record: Record { epoch, is_of_ancestor, writing, .. },
+                    was_loaded,
+                    ..
                 } = oldest;
                 self.reached = self.reached.max((file.rows > 0).then_some(epoch));
-                self.flight.saved.push(Saved { epoch, was_loaded, is_of_ancestor });
+                self.flight.saved.push(Saved { epoch, was_loaded, is_of_ancestor, writing });
             } else {
                 self.settle_oldest(&mut oldest).await.context(path)?;
                 self.flight.unsaved.push_front(oldest);

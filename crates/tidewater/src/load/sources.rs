@@ -3,17 +3,20 @@
 //! A folder and a bucket become one list of paths, in the order of their parts, before any rule looks at them.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::fs::{File, Metadata};
 use std::io::BufRead;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use walkdir::WalkDir;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::bucket::{self, Object};
 use super::commits::refuse_uncommitted;
+use super::folders::whole_path;
 use super::lake::refuse_lake_tables;
 use crate::rows::text_of;
 
@@ -33,16 +36,27 @@ pub struct Source {
     pub bytes: u64,
     /// If it was found in a folder, the place of that among those named. A folder's files have no order.
     pub folder: Option<usize>,
+    /// When it was last written, unless it is a pipe.
+    written_at: Option<SystemTime>,
     object: Option<Object>,
 }
 
 impl Source {
     pub fn file(path: &Path) -> Self {
+        let metadata = path.metadata().ok();
         Self {
             path: path.into(),
-            bytes: path.metadata().map_or(0, |it| it.len()),
+            bytes: metadata.as_ref().map_or(0, Metadata::len),
+            written_at: metadata.filter(Metadata::is_file).and_then(|it| it.modified().ok()),
             ..Self::default()
         }
+    }
+
+    /// A hash of where and when it was written. It tells the very file that was loaded from another with its rows.
+    pub fn writing(&self) -> Result<u32> {
+        let time = self.written_at.unwrap_or_else(SystemTime::now).duration_since(UNIX_EPOCH);
+        let seed = time.unwrap_or_default().as_nanos() as u64;
+        Ok(xxh3_64_with_seed(whole_path(&self.path)?.as_os_str().as_encoded_bytes(), seed) as u32)
     }
 
     /// The files with rows that these `names` stand for, and how many others are passed over.
@@ -113,6 +127,7 @@ impl Source {
                 path: it.url().into(),
                 bytes: it.bytes(),
                 folder: None,
+                written_at: Some(it.written_at()),
                 object: Some(it),
             };
             return Ok((objects.into_iter().map(source).collect(), is_folder));

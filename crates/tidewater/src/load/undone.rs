@@ -68,9 +68,9 @@ enum Asked {
     All,
 }
 
-/// Fails if a skipped file would change a link. Files without unlinks are asked about only if `is_one_request`, and not
-/// when a folder or a history is gone through again, in which later files may well take links back. But events that are
-/// known only by their sightings may be new ones, wherever they lie.
+/// Fails if a skipped file would change a link. When a folder or a history is gone through again, later files may well
+/// have taken links back. So the very file that was loaded is asked about only if it has unlinks, or if the command
+/// `is_one_request`. Any other file with its rows may be meant anew, as may events that are known only by their sightings.
 pub async fn refuse_undone(
     client: &Client,
     columns: &Columns,
@@ -79,7 +79,12 @@ pub async fn refuse_undone(
 ) -> Result<()> {
     let is_skipped = |it: usize| saved[it].was_loaded && files[it].rows > 0;
     let unlinks = (0..files.len()).any(|it| is_skipped(it) && has_unlinks(&files[it], columns));
-    let mut asked = vec![if is_one_request { Asked::Sample } else { Asked::None }; files.len()];
+    let mut asked = Vec::new();
+    for (file, Saved { writing, was_loaded, .. }) in files.iter().zip(saved) {
+        let is_another =
+            *was_loaded && writing.is_some() && *writing != Some(file.source.writing()?);
+        asked.push(if is_one_request || is_another { Asked::Sample } else { Asked::None });
+    }
     let former = |it: usize| Some((&files[it].former.as_ref().filter(|_| is_skipped(it))?.0, it));
     let mut alike = BTreeSet::from_iter((0..files.len()).filter_map(former));
     alike.retain(|_| columns.mapping.is_some());
@@ -99,7 +104,7 @@ pub async fn refuse_undone(
     let epoch = last_epoch(client).await?;
     let now = epoch.closed_at.as_deref().and_then(Timestamp::not_before);
     let now = now.unwrap_or(Timestamp::LAST_WRITABLE);
-    let mut effects = effects(files, &asked, columns)?;
+    let mut effects = effects((files, saved), &asked, columns)?;
     effects.retain(|it| is_skipped(it.file) && (it.clears || asked[it.file] != Asked::None));
     let confirm = async |effect: Effect| {
         let (path, [from, to]) = (files[effect.file].path.display(), &effect.ids);
@@ -143,7 +148,12 @@ pub async fn refuse_undone(
     stream::iter(effects).map(confirm).buffer_unordered(PAIRS_AT_ONCE).try_collect().await
 }
 
-fn effects(files: &[Arc<CheckedFile>], asked: &[Asked], columns: &Columns) -> Result<Vec<Effect>> {
+/// A pair that a new file changes afterwards counts as that file's.
+fn effects(
+    (files, saved): (&[Arc<CheckedFile>], &[Saved]),
+    asked: &[Asked],
+    columns: &Columns,
+) -> Result<Vec<Effect>> {
     let (mut certain, mut sampled) =
         (BTreeMap::<u128, Effect>::new(), BTreeMap::<u128, Effect>::new());
     let mut bound = u128::MAX;
@@ -153,7 +163,9 @@ fn effects(files: &[Arc<CheckedFile>], asked: &[Asked], columns: &Columns) -> Re
             if is_certain || certain.contains_key(&change.pair) {
                 sampled.remove(&change.pair);
                 certain.entry(change.pair).or_default().add(place, change);
-            } else if asked[place] != Asked::None && change.pair < bound {
+            } else if asked[place] != Asked::None && change.pair < bound
+                || sampled.contains_key(&change.pair) && !saved[place].was_loaded
+            {
                 sampled.entry(change.pair).or_default().add(place, change);
                 if sampled.len() > SAMPLED {
                     bound = sampled.pop_last().map_or(bound, |it| it.0);
