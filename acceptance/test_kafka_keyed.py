@@ -1,7 +1,9 @@
 """A table's rows are kept under their keys. The crate's own tests try them in every order."""
 
 import json
+import random
 import subprocess
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -219,12 +221,13 @@ def test_a_negative_id_from_mysql_needs_a_word_though_ids_are_text(sites: Sites,
     assert linked(site) == {-2: 1}
 
 
-def test_a_connector_that_has_sent_signed_rows_goes_on_with_them(sites: Sites, topic: Topic) -> None:
+def test_a_connector_that_has_sent_signed_rows_goes_on_with_them_only_if_told(sites: Sites, topic: Topic) -> None:
     tally = Tally(site := sites(nodes=1))
     topic.connect(site, SET_UP, "--no-keys")
     assert after_writing(topic, tally, event("c", 1, 1, link(1))) == {1: 0}
     topic.disconnect()
-    topic.connect(site, SET_UP)
+    assert "give --no-keys" in refusal(topic, site, SET_UP)
+    topic.connect(site, SET_UP, "--no-keys")
     value = {"op": "u", "before": link(1), "after": link(2), "source": {"connector": "mysql", "pos": 2}}
     assert after_writing(topic, tally, (json.dumps(value).encode(), b'{"id":1}')) == {2: 0}
 
@@ -232,3 +235,34 @@ def test_a_connector_that_has_sent_signed_rows_goes_on_with_them(sites: Sites, t
     topic.delete(".progress")
     said = refusal(topic, site, SET_UP)
     assert "has no record of them" in said and "was ever applied" not in said
+
+
+def test_the_changes_that_follow_a_snapshot_of_a_standby_replace_its_older_rows(sites: Sites, topic: Topic) -> None:
+    def read_at(at: int, keyed: tuple[bytes, bytes]) -> tuple[bytes, bytes]:
+        return json.dumps(json.loads(keyed[0]) | {"ts_ms": at}).encode(), keyed[1]
+
+    tally, update = Tally(site := sites(nodes=1)), event("u", 20, 1, link(2))
+    topic.connect(site, SET_UP)
+    after_writing(topic, tally, read_at(20, update))
+    older = event("r", 10, 1, link(1), snapshot="true", ts_ms=50, txId=None)
+    topic.write([read_at(50, older), read_at(60, update), read_at(7000, event("c", 7000, 3, link(3)))], partition=0)
+    eventually(lambda: tally.count() and 3 in linked(site))
+    assert set(linked(site)) == {2, 3}
+
+
+def test_no_batch_ends_among_the_changes_that_a_blocking_snapshot_has_overtaken(sites: Sites, topic: Topic) -> None:
+    # Row 0 goes through ten accounts before each snapshot reads it. Those changes outgrow an ordinary round.
+    records, ends_with_older_row, note = list[tuple[bytes, bytes]](), set[int](), random.Random(1).randbytes(100_000).hex()
+    for place in range(10_000, 40_000, 10_000):
+        for key, part in enumerate(["first", "true", "last"]):
+            row = link(place + 10 + key, note=note)
+            records.append(event("r", place, key, row, snapshot=part, ts_ms=place + 100))
+        ends_with_older_row |= {len(records) + it for it in range(1, 10)}
+        records += [event("u", place + it, 0, link(place + it, note=note)) for it in [*range(1, 11), 5000]]
+    for at, it in enumerate(records, int(time.time() * 1000) - len(records)):
+        topic.write([it], partition=0, timestamp_ms=at)
+    tally = Tally(site := sites(nodes=1))
+    topic.connect(site, SET_UP)
+    eventually(lambda: tally.count() and 35_000 in linked(site))
+    ends = {it["spans"][0]["end"] for it in topic.read(".progress")}
+    assert len(ends) > 2 and not ends & ends_with_older_row

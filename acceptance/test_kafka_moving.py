@@ -34,11 +34,12 @@ def test_the_links_are_the_tables_once_epochs_cease_to_say_loading(
     topic.connect(site, "--no-keys")
     tally.reaches(3)
     topic.disconnect()
-    said = topic.connect(site, stderr=subprocess.PIPE, text=True).stderr.readline()
-    assert MOVE in said and "snapshot" in said and f"export {input}" in said
-    topic.disconnect()
+    said = refusal(topic, site)
+    assert MOVE in said and "--no-keys" in said and "snapshot" in said and f"export {input}" in said
     topic.delete(".rejected")
+    topic.assurances.append("--no-keys")
     leave_a_round_unsent(topic, site, [row("c", 4, 4)])
+    topic.assurances.pop()
     topic.connect(site, MOVE)
     tally.reaches(4)
     assert not is_loading(site)

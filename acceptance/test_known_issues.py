@@ -6,7 +6,6 @@ from collections.abc import Callable
 import pytest
 from backup_sites import Site
 from broker import Topic
-from cluster import eventually
 from connector import Tally
 from test_kafka_keyed import after_a_snapshot, after_writing, event, link
 from test_kafka_unlinks import sums
@@ -46,10 +45,12 @@ def test_known_bug_a_truncation_that_debezium_skips_leaves_every_link(sites: Sit
     check(set(sums(site)), right={2}, known={1, 2})
 
 
-def test_known_bug_the_changes_that_follow_a_blocking_snapshot_show_an_older_row(sites: Sites, topic: Topic) -> None:
+def test_known_bug_a_blocking_snapshot_whose_changes_are_slow_to_follow_shows_an_older_row(
+    sites: Sites, topic: Topic
+) -> None:
     tally = Tally(site := sites(nodes=1))
     topic.connect(site, "--debezium-set-up")
-    # The row was changed to 2 and then to 3 after Debezium had paused, and before it read the table.
+    # The row was changed to 2 and then to 3 after Debezium had paused, and before it read the table. It then stalls.
     after_writing(topic, tally, event("r", 10, 1, link(3), snapshot="last", ts_ms=50))
     check(set(after_writing(topic, tally, event("u", 20, 1, link(2)))), right={3}, known={2})
 
@@ -74,19 +75,6 @@ def test_known_bug_a_snapshot_of_one_row_may_keep_the_rows_that_it_lacks(sites: 
     # Another table has the row that is marked as the last.
     after_writing(topic, tally, event("r", 10, 2, link(2), snapshot="first"))
     check(set(after_writing(topic, tally, event("c", 20, 3, link(3)))), right={2, 3}, known={1, 2, 3})
-
-
-def test_known_bug_a_snapshot_of_a_standby_that_is_behind_leaves_its_older_rows(sites: Sites, topic: Topic) -> None:
-    def read_at(time: int, keyed: tuple[bytes, bytes]) -> tuple[bytes, bytes]:
-        return json.dumps(json.loads(keyed[0]) | {"ts_ms": time}).encode(), keyed[1]
-
-    tally, update = Tally(site := sites(nodes=1)), event("u", 20, 1, link(2))
-    topic.connect(site, "--debezium-set-up")
-    after_writing(topic, tally, read_at(20, update))
-    topic.write([read_at(50, event("r", 10, 1, link(1), snapshot="true", ts_ms=50)), read_at(60, update)], partition=0)
-    topic.write([read_at(70, event("c", 70, 3, link(3)))], partition=0)
-    eventually(lambda: tally.count() and 3 in sums(site))
-    check(set(sums(site)), right={2, 3}, known={1, 3})
 
 
 def test_known_bug_a_snapshot_removes_a_row_whose_commit_waits_for_a_standby(sites: Sites, topic: Topic) -> None:

@@ -186,9 +186,7 @@ impl Kafka {
         if head.is_some_and(|it| it.keyed_from.is_some()) {
             moving::remind(client, name, &mapping.input).await?;
         }
-        if wants_keys && !mapping.is_keyed && self.also.is_empty() {
-            eprintln!("note: {}", moving::offer(topic, &mapping.input));
-        }
+        ensure!(mapping.is_keyed || !wants_keys, moving::offer(topic, &mapping.input));
         let settings = Settings::check(&self.kafka_connect, mapping.is_keyed).await?;
         let announcements = own("announcements").await?;
         let cluster = client.cluster().context("the cluster did not give its id")?;

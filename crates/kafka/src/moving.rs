@@ -13,10 +13,10 @@ use crate::mapping::KEYED_LINKS;
 /// The connector's `name` is cut to this length in the bookmark.
 const NAME_BYTES: usize = 200;
 
-/// What a connector says that goes on without keys, though its `topic` may have them.
+/// Why a connector does not go on without keys unasked, if its `topic` may have them.
 pub fn offer(topic: &str, input: &str) -> String {
     format!(
-        "the rows of `{topic}` go on without their keys, and are right only if it has had each change once; if the table has a primary key, and neither a `delta` nor unlinks, give --move-to-keys, after which {}",
+        "the rows of `{topic}` were applied without their keys, and are miscounted if a snapshot was parallel, skipped or expired, or if its keys are not unique; to go on so, give --no-keys; but if the table has a primary key, and neither a `delta` nor unlinks, give --move-to-keys, after which {}",
         steps(input)
     )
 }

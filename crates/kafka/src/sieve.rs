@@ -13,6 +13,7 @@ use tidewater_client::Batch;
 use tokio::task::spawn_blocking;
 
 use crate::broker::Partition;
+use crate::catching_up::Overtaken;
 use crate::encoding::{Change, Decoder, Event, Schemas, Sightings, first_format};
 use crate::faults::{LeftOut, Unreadable};
 use crate::formats::{Dialect, FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT, edition};
@@ -71,6 +72,7 @@ pub struct Sifted {
     pub has_keyed_rows: bool,
     /// The records after which the keyed rows may differ from the table.
     pub doubts: Vec<(Found, Doubt)>,
+    pub overtaken: Overtaken,
     /// As the rows leave it, if they are keyed.
     pub mirror: Option<Mirror>,
     pub pairs: PairRows,
@@ -140,6 +142,8 @@ impl Rules {
         let mut keyed = mirror.as_mut().map(|it| it.follow(&changes, setting)).transpose()?;
         let has_keyed_rows = keyed.as_ref().is_some_and(Keyed::has_rows);
         let doubts = keyed.as_mut().map(|it| std::mem::take(&mut it.doubts)).unwrap_or_default();
+        let overtaken =
+            keyed.as_mut().map(|it| std::mem::take(&mut it.overtaken)).unwrap_or_default();
         let (bytes, batch) = match keyed {
             Some(keyed) => (keyed.csv.len(), Batch::csv(keyed.csv)),
             None => {
@@ -157,6 +161,7 @@ impl Rules {
             needs_no_repeats,
             has_keyed_rows,
             doubts,
+            overtaken,
             mirror,
             pairs,
             polled: Vec::new(),

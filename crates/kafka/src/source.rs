@@ -262,6 +262,12 @@ impl<'a> Source<'a> {
         }
     }
 
+    /// Changes its extra room.
+    pub fn lend(&mut self, extra_bytes: usize) {
+        self.extra_bytes = extra_bytes;
+        self.queues().for_each(|it| it.extra_bytes = 0);
+    }
+
     /// Takes back the `records` that were just read after `round`. If they were fetched again, the first
     /// fetch might end too soon for any to be taken.
     pub fn put_back(&mut self, round: &Part, records: Records) {

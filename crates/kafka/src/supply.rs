@@ -8,6 +8,7 @@ use tidewater_client::Batch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::batch_size::BatchSize;
+use crate::catching_up::{CatchingUp, Cut, EXTRA_BYTES};
 use crate::feed::{Feed, Portion};
 use crate::merge;
 use crate::pairs::{self, Cleared, PAIR_CHANGES, are_opposed};
@@ -28,6 +29,7 @@ pub struct Supply<'a> {
     polls: u64,
     /// When to poll again, unless there is a backlog.
     next_poll: Option<Instant>,
+    catching_up: CatchingUp,
 }
 
 /// What a round is made of.
@@ -38,7 +40,8 @@ pub struct Contents {
 
 impl<'a> Supply<'a> {
     pub fn new(feeds: Vec<Feed<'a>>, largest: BatchSize) -> Self {
-        Self { feeds, largest, room: largest.records, polls: 0, next_poll: None }
+        let catching_up = CatchingUp::default();
+        Self { feeds, largest, room: largest.records, polls: 0, next_poll: None, catching_up }
     }
 
     pub fn main(&self) -> &Feed<'a> {
@@ -93,9 +96,20 @@ impl<'a> Supply<'a> {
                 self.room = (fitting * 15 / 16).clamp(1, self.largest.records);
             }
             if bytes <= self.largest.bytes || count == 1 {
-                cleared = self.settle(round, &mut portions).await?;
-                if cleared <= MOST_CLEARED {
-                    return self.contents(round, portions);
+                let cut =
+                    self.catching_up.judge(&portions[0].sifted.overtaken, &portions[0].records);
+                if self.main().mapping.is_keyed {
+                    self.feeds[0].source.lend(if cut == Cut::Here { 0 } else { EXTRA_BYTES });
+                }
+                match cut {
+                    Cut::Earlier(records) => self.room = records,
+                    Cut::Later => self.next_poll = Some(Instant::now() + POLL_EVERY),
+                    Cut::Here => {
+                        cleared = self.settle(round, &mut portions).await?;
+                        if cleared <= MOST_CLEARED {
+                            return self.contents(round, portions);
+                        }
+                    }
                 }
             }
             self.room = (count * MOST_CLEARED).checked_div(cleared).unwrap_or(self.room);

@@ -58,6 +58,11 @@ pub const SNAPSHOT_THREADS_START_WITHIN: Duration = Duration::from_secs(2);
 /// A producer that a broker has turned away tries again within a second. So by this long after a snapshot's last row,
 /// a partition that could be reached all the while has had its rows too.
 pub const SNAPSHOT_ARRIVES_WITHIN: Duration = Duration::from_secs(4);
+/// A snapshot may have seen changes that committed this long after the time that it gives, which in MySQL is a whole second.
+pub const SNAPSHOT_TIME_LAGS_BY: Duration = Duration::from_secs(1);
+/// The changes that a snapshot has overtaken are already in the database's log. Debezium hands on what it has read every
+/// 500 ms by default, so they reach Kafka within this long of each other.
+pub const CATCHES_UP_WITHIN: Duration = Duration::from_secs(2);
 /// How often Kafka Connect is asked for Debezium's settings. A change restarts Debezium, which takes about as long.
 pub const CHECK_SETTINGS_EVERY: Duration = Duration::from_secs(2);
 /// How often a batch is offered to the epochs that a salvage has reopened.

@@ -73,6 +73,8 @@ pub struct Reading {
     pub began: Stamp,
     pub is_first: bool,
     pub is_last: bool,
+    /// Whether it read a PostgreSQL standby, which has no transaction id to give. A blocking snapshot does not show that.
+    pub is_of_standby: bool,
 }
 
 impl Identity {
@@ -182,6 +184,8 @@ impl Change {
                     began,
                     is_first,
                     is_last,
+                    is_of_standby: connector == "postgresql"
+                        && matches!(source.json("txId")?, Some("null" | "0")),
                 })
             }
             Some(stamp) => Origin::Log(stamp),

@@ -5,6 +5,7 @@ use std::io::Write;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 
+use crate::catching_up::Overtaken;
 use crate::encoding::Change;
 use crate::record::Found;
 
@@ -16,6 +17,7 @@ pub struct Keyed {
     pub csv: Vec<u8>,
     /// The records after which the links may differ from the table.
     pub doubts: Vec<(Found, Doubt)>,
+    pub overtaken: Overtaken,
 }
 
 /// Why only a new snapshot can show that the links equal the table.
@@ -49,7 +51,7 @@ pub enum Doubt {
 
 impl Keyed {
     pub fn new() -> Self {
-        Self { csv: HEADER.into(), doubts: Vec::new() }
+        Self { csv: HEADER.into(), doubts: Vec::new(), overtaken: Overtaken::default() }
     }
 
     pub fn has_rows(&self) -> bool {

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use super::position::{Position, remember};
 use crate::encoding::Reading;
-use crate::timings::SNAPSHOT_THREADS_START_WITHIN;
+use crate::timings::{SNAPSHOT_THREADS_START_WITHIN, SNAPSHOT_TIME_LAGS_BY};
 
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Snapshots(Vec<Run>);
@@ -71,6 +71,12 @@ impl Snapshots {
             runs.map(|it| if it.hides_rows { Position::default() } else { it.position }).min();
         self.open(row.table).for_each(|it| it.floor = floor);
         floor
+    }
+
+    /// Where the latest stands, if it may have seen a change that committed at this `time`.
+    pub fn may_have_seen(&self, time: i64) -> Option<Position> {
+        let (latest, slack) = (self.0.last()?, SNAPSHOT_TIME_LAGS_BY.as_millis() as i64);
+        (time <= latest.began_at.saturating_add(slack)).then_some(latest.position)
     }
 
     pub fn forget_ended(&mut self, row: Reading) {

@@ -140,15 +140,17 @@ impl Stream {
         self.lane(partition).0.points().any(|it| it.is_after(at))
     }
 
-    /// Whether a snapshot's `row` shows that the database was put back, and its clock too, or may be of a MySQL
-    /// replica that is behind. The changes that follow it are then needed again.
+    /// Whether a snapshot's `row` shows that the database was put back, and its clock too, or may be of a replica
+    /// that is behind. The changes that follow it are then needed again. A PostgreSQL standby's place proves nothing,
+    /// since it may be what the standby has received, and not what it has applied.
     pub fn is_put_back(&self, row @ Reading { began, .. }: Reading, read_at: i64) -> bool {
         let is_ahead = |it: Point| {
             let is_later = it.commit > Position(began.reach) && it.time > began.time;
             it.log == began.strand && is_later && it.read_at <= read_at
         };
         self.snapshots.position_of(row).is_none()
-            && (self.points().any(is_ahead)
+            && (row.is_of_standby
+                || self.points().any(is_ahead)
                 || began.is_of_mysql
                     && (self.lanes.iter().filter_map(|it| it.0.last_in_files()).max())
                         .is_some_and(|it| it.0 <= read_at && it.1 > Position(began.place)))
@@ -169,6 +171,12 @@ impl Stream {
         let had_rows = self.has_rows_since.is_some_and(|it| it < read_at);
         self.note_rows(read_at);
         Some(if floor == Position(0) && had_rows { Err(Doubt::PassedSnapshot) } else { Ok(floor) })
+    }
+
+    /// Names the snapshot that may have had a newer row than this `change` gives.
+    pub fn overtaking_snapshot(&self, change: &Change) -> Option<u128> {
+        let Origin::Log(stamp) = change.origin else { return None };
+        self.snapshots.may_have_seen(stamp.time).map(Position::version)
     }
 
     /// Whether a `partition` has had a change that Debezium read after this time.

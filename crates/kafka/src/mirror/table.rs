@@ -94,6 +94,7 @@ impl Table {
             out.keyed.doubts.push((found, Doubt::UnloggedKey));
         }
         let version = out.stream.next(found.partition, change, self.truncated)?;
+        out.keyed.overtaken.note(found, out.stream.overtaking_snapshot(change));
         let lowest = self.lowest.into_iter().fold(Position::of(version), Position::min);
         self.lowest = Some(lowest);
         if self.is_inherited && change.key.true_key.is_some_and(|it| it != *key) {

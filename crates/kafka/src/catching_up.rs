@@ -1,0 +1,100 @@
+//! Keeps the changes that a snapshot has overtaken in one batch.
+//!
+//! A blocking snapshot reads the table later than the place at which Debezium paused, and the changes in between follow
+//! it. They cannot be left out, since a commit can be logged before it is visible. But a key's *last* such change is no
+//! older than the snapshot's row, and within a batch only the last counts. So a round does not end among them, unless
+//! they outgrow it or are slow to come. This only chooses where rounds end, and so nothing of it is stored.
+
+use std::collections::BTreeSet;
+
+use crate::record::{Found, Records};
+use crate::timings::{CATCHES_UP_WITHIN, POLL_EVERY};
+
+/// So many more bytes of records are fetched meanwhile. With their schemas, that is about as many as fill a batch.
+pub const EXTRA_BYTES: usize = 64 << 20;
+/// It is a count, so that a broker that is slow to answer does not use it up.
+const MOST_POLLS: u128 = CATCHES_UP_WITHIN.as_millis() / POLL_EVERY.as_millis();
+
+/// A round's changes of which a snapshot may have had a newer row.
+#[derive(Default)]
+pub struct Overtaken {
+    /// What names that snapshot, and the timestamp of the earliest.
+    first: Option<(u128, i64)>,
+    /// The partitions that end with one.
+    unfinished: BTreeSet<usize>,
+}
+
+/// The last snapshot for which rounds have waited, and for how many polls. A database's clock may be hours behind
+/// Debezium's, and all its changes then look overtaken, so each snapshot has only so many.
+#[derive(Default)]
+pub struct CatchingUp(u128, u128);
+
+/// Where a round is to end.
+#[derive(Debug, PartialEq)]
+pub enum Cut {
+    Here,
+    /// After so many records, which leaves all of the next round to the changes.
+    Earlier(usize),
+    Later,
+}
+
+impl Overtaken {
+    /// Takes the round's next row, and the `snapshot` that has overtaken it.
+    pub fn note(&mut self, found: Found, snapshot: Option<u128>) {
+        let Some(snapshot) = snapshot else {
+            self.unfinished.remove(&found.partition);
+            return;
+        };
+        self.first = self.first.filter(|it| it.0 == snapshot).or(Some((snapshot, found.time)));
+        self.unfinished.insert(found.partition);
+    }
+}
+
+impl CatchingUp {
+    pub fn judge(&mut self, overtaken: &Overtaken, records: &Records) -> Cut {
+        let first = overtaken.first.filter(|_| !overtaken.unfinished.is_empty());
+        let Some((snapshot, since)) = first else { return Cut::Here };
+        *self = Self(snapshot, if self.0 == snapshot { self.1 + 1 } else { 0 });
+        let earlier = records.iter().map(|it| it.iter().take_while(|it| it.time < since).count());
+        match earlier.sum() {
+            _ if self.1 >= MOST_POLLS => Cut::Here,
+            0 => Cut::Later,
+            count => Cut::Earlier(count),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::record::Record;
+
+    /// Each row is its partition, and the snapshot that has overtaken it.
+    fn cut(waits: &mut CatchingUp, rows: &[(usize, Option<u128>)]) -> Cut {
+        let (mut overtaken, mut records) = (Overtaken::default(), vec![Vec::new(); 2]);
+        for (time, &(partition, snapshot)) in (0..).zip(rows) {
+            overtaken.note(Found { partition, offset: time, time }, snapshot);
+            records[partition].push(Record { time, ..Record::default() });
+        }
+        waits.judge(&overtaken, &records)
+    }
+
+    #[test]
+    fn a_round_ends_before_the_overtaken_changes_or_once_each_partition_has_passed_its_own() {
+        let rows = [(0, None), (1, None), (0, Some(7)), (1, Some(7)), (0, None), (1, None)];
+        let waits = &mut CatchingUp::default();
+        assert_eq!(
+            [0..2, 0..4, 2..5, 2..6].map(|it| cut(waits, &rows[it])),
+            [Cut::Here, Cut::Earlier(2), Cut::Later, Cut::Here]
+        );
+    }
+
+    #[test]
+    fn each_snapshot_holds_rounds_up_only_once() {
+        let waits = &mut CatchingUp::default();
+        for snapshot in [7, 8] {
+            let held = (0..1000).filter(|_| cut(waits, &[(0, Some(snapshot))]) == Cut::Later);
+            assert_eq!(held.count() as u128, MOST_POLLS);
+        }
+    }
+}
