@@ -96,6 +96,48 @@ def test_sightings_that_a_false_leap_has_lapsed_come_back_through_kills(
     restored.restore(folder.as_uri(), last, at=str(last.closed_at))
 
 
+@pytest.mark.parametrize("kind", ["sighting", "summed", "keyed", "late", "renewed"])
+def test_the_time_is_not_set_back_unasked_once_a_link_has_outlasted_the_leap_and_lapsed(
+    sites: Sites, ahead: Path, kind: str
+) -> None:
+    site = sites(nodes=1)
+    client = site.client()
+
+    def close() -> datetime:
+        client.close(epoch := client.status()["open_epoch"])
+        return client.wait_for(epoch).closed_at
+
+    def restart(change_clocks: Callable[[], object]) -> None:
+        site.stop()
+        change_clocks()
+        site.start_all()
+
+    close()
+    restart(ahead.touch)
+    until = eventually(lambda: (now := close()).year > datetime.now(timezone.utc).year and now) + timedelta(seconds=2)
+    if kind == "summed":
+        client.send([(1, 2, 1)])
+    if kind == "keyed":
+        client.send([("cards", "a", 1, "link", 1, 2, until)], input="keyed_links", columns=KEYED)
+    elif kind != "late":
+        client.send([(1, 2, until)], input="sightings")
+    if kind == "renewed":
+        client.send([(1, 2, until + timedelta(days=1))], input="sightings")
+    eventually(lambda: close() >= until)
+    if kind == "late":
+        client.send([(1, 2, until)], input="sightings")
+    close()
+
+    restart(ahead.unlink)
+    eventually(lambda: "set-time-back" in (site.status()["warning"] or ""), seconds=30)
+    done = set_back(site)
+    if kind == "renewed":
+        assert done.returncode == 0, done.stderr
+    else:
+        assert f"is not set back, since sightings and keyed links that lapse before {until:%FT%T}" in done.stderr
+        assert set_back(site, "--allow-loss").returncode == 0
+
+
 def test_only_an_administrator_sets_the_time_back(sites: Sites) -> None:
     site = sites(secure=True, nodes=1)
     pool = urllib3.PoolManager(ca_certs=str(site.folder / "ca.pem"))

@@ -3,10 +3,14 @@
 //! A row is *dormant* while its `until` lies in the time that the leap has [skipped](Scope::skipped_time).
 //! It links nothing, and no read shows it. Without a leap there are none.
 //!
+//! A row that outlasts the leap is not kept when it lapses, though that is early too. The job only says how late the
+//! latest of those was to last, so that the time is not set back to before that unasked.
+//!
 //! An epoch may have to forget all of them, and memory may be full by then. So they leave a part at a time.
 
 use std::hash::Hash;
 use std::ops::Range;
+use std::sync::Arc;
 
 use tidewater::{
     Epoch, Packing, Placement, Record, Router, Scope, SegmentSet, State, Timestamp, WorkerId,
@@ -20,6 +24,16 @@ type Skipped = Option<(i64, i64)>;
 /// So many changes are told at a time.
 const AT_A_TIME: usize = 1024;
 
+/// The first format whose checkpoints may hold what is [`Forgotten`].
+const FORGETTING_NOTED_SINCE_FORMAT: u32 = 20;
+
+/// The latest `until` that has passed on one worker after a leap, and that no dormant row keeps.
+#[derive(Clone)]
+pub struct Forgotten {
+    latest: State<(), Timestamp>,
+    is_noted: Arc<dyn Fn(Epoch) -> bool + Send + Sync>,
+}
+
 /// One worker's dormant rows of one kind.
 pub struct Dormant<K, V> {
     rows: State<K, V>,
@@ -28,6 +42,9 @@ pub struct Dormant<K, V> {
     skipped_by: Box<dyn Fn(Epoch) -> Skipped + Send>,
     /// As of the last epoch that was started. It is not stored.
     skipped: Option<Skipped>,
+    /// That epoch, and when it closed.
+    close: (Epoch, Timestamp),
+    forgotten: Forgotten,
     /// The parts of the table that may have rows which are dormant no longer.
     unswept: Range<usize>,
     /// Each pair that has gained a dormant row or lost one. Only text ids need them.
@@ -39,21 +56,24 @@ impl<K: Record + Hash + Eq, V: Record + Copy> Dormant<K, V> {
         scope: &Scope,
         (name, place): (&str, fn(&Router, &K) -> WorkerId),
         link_of: fn(&K, &V) -> Option<(Pair, Timestamp)>,
-        has_text_ids: bool,
+        (has_text_ids, forgotten): (bool, Forgotten),
     ) -> Self {
         Self {
             rows: scope.keyed_with(name, Placement::By(place), Packing::plain()),
             link_of,
             skipped_by: Box::new(scope.skipped_time()),
             skipped: None,
+            close: (Epoch(0), Timestamp(i64::MIN)),
+            forgotten,
             unswept: 0..0,
             changes: has_text_ids.then(Vec::new),
         }
     }
 
-    /// Call it once `epoch` has closed. Returns whether rows that were in force may have to be kept. Later ones
+    /// Call it once `epoch` has closed `now`. Returns whether rows that were in force may have to be kept. Later ones
     /// last beyond the leap.
-    pub fn start(&mut self, epoch: Epoch) -> bool {
+    pub fn start(&mut self, epoch: Epoch, now: Timestamp) -> bool {
+        self.close = (epoch, now);
         let skipped = (self.skipped_by)(epoch);
         let before = self.skipped.replace(skipped);
         let may_leave = before != Some(skipped) && !self.is_empty();
@@ -94,8 +114,23 @@ impl<K: Record + Hash + Eq, V: Record + Copy> Dormant<K, V> {
         times.is_some_and(|((after, through), (_, until))| after < until.0 && until.0 <= through)
     }
 
+    /// Whether a link that lasts `until` then has outlasted a leap, and lapses in this epoch.
+    pub fn misses(&self, until: Timestamp) -> bool {
+        self.skipped.flatten().is_some_and(|it| it.1 < until.0 && until <= self.close.1)
+    }
+
+    /// Takes word that a pair's or a key's latest link lasts `until` then.
+    pub fn note_lapse(&self, until: Timestamp) {
+        if self.misses(until) {
+            self.forgotten.note(until, self.close);
+        }
+    }
+
     /// Replaces what is kept for `key` with `row`, or with nothing if that is not dormant.
     pub fn set(&mut self, key: &K, row: Option<V>) {
+        if let Some((_, until)) = row.and_then(|it| (self.link_of)(key, &it)) {
+            self.note_lapse(until);
+        }
         let new = row.filter(|it| self.takes(key, it));
         let old = match new {
             Some(new) => self.rows.lock().insert(key.clone(), new),
@@ -116,5 +151,24 @@ impl<K: Record + Hash + Eq, V: Record + Copy> Dormant<K, V> {
             *changes = Vec::new();
         }
         Some(some.into_iter().flat_map(|((from, to), is_more)| [(from, is_more), (to, is_more)]))
+    }
+}
+
+impl Forgotten {
+    pub fn new(scope: &Scope) -> Self {
+        let (latest, has_format) =
+            (scope.local("forgotten in a leap"), scope.has_format(FORGETTING_NOTED_SINCE_FORMAT));
+        let asked: State<(), Timestamp> = latest.clone();
+        scope.answer(Scope::FORGOTTEN, move |_, (): ()| asked.lock().get(&()).map(|it| it.0));
+        Self { latest, is_noted: Arc::new(has_format) }
+    }
+
+    /// Takes word that a link which lasts `until` then has gone for good, in an `epoch` that closed `now`.
+    fn note(&self, until: Timestamp, (epoch, now): (Epoch, Timestamp)) {
+        let mut latest = self.latest.lock();
+        // One that is still to come is of a leap that has been undone.
+        if latest.get(&()).is_none_or(|&it| it < until || it > now) && (self.is_noted)(epoch) {
+            latest.insert((), until);
+        }
     }
 }

@@ -40,9 +40,11 @@ pub(super) struct Slot {
 impl Slot {
     pub fn ask(&self, name: &str, epoch: Epoch, question: &[u8]) -> Result<Vec<u8>, AskError> {
         let _entered = self.exports.states.enter().ok_or(AskError::Retired)?;
-        let answer =
-            self.exports.answers.get(name).ok_or_else(|| AskError::Unknown(name.into()))?;
-        Ok(answer(epoch, question)?)
+        match self.exports.answers.get(name) {
+            Some(answer) => Ok(answer(epoch, question)?),
+            None if name == Scope::FORGOTTEN => Ok(borsh::to_vec(&None::<i64>)?),
+            None => Err(AskError::Unknown(name.into())),
+        }
     }
 }
 

@@ -6,7 +6,7 @@ use compact_str::CompactString;
 use tidewater::{Epoch, Keyed, Retention, Router, Scope, SegmentSet, Timestamp, WorkerId};
 
 use crate::dated::{Dated, Table};
-use crate::dormant::Dormant;
+use crate::dormant::{Dormant, Forgotten};
 use crate::inputs::{Fact, Says};
 use crate::key::{Bounds, Close, Entry, Key, LAPSES_MARKED_SINCE_FORMAT, Update};
 use crate::lapses::Lapses;
@@ -48,19 +48,15 @@ fn bounds_of(source: u64, all: &Keyed<u64, Bounds>) -> Bounds {
 }
 
 impl Keys {
-    pub fn new(scope: &Scope, retention: &Retention, has_text_ids: bool) -> Self {
+    /// It is told whether ids are text, and where to note what a leap makes it forget.
+    pub fn new(scope: &Scope, retention: &Retention, of_leaps: (bool, Forgotten)) -> Self {
         let link_of = |_: &Key, it: &Entry| it.pair().zip(it.until());
         let entries = KEYS.open(scope, retention);
         let all = entries.clone();
         scope.answer(KEYS_KEPT, move |_, (): ()| all.now().len());
         Self {
             entries,
-            dormant: Dormant::new(
-                scope,
-                ("dormant keys", Router::worker_for),
-                link_of,
-                has_text_ids,
-            ),
+            dormant: Dormant::new(scope, ("dormant keys", Router::worker_for), link_of, of_leaps),
             sources: SOURCES.open(scope, retention),
             bounds: BOUNDS.open(scope, retention),
             lapses: Lapses::new(|entry: &Entry| entry.lapses_at()),
@@ -132,7 +128,7 @@ impl Keys {
             Some(due) => self.listed = due,
             None => self.parts = 0..SegmentSet::COUNT,
         }
-        self.dormant.start(epoch);
+        self.dormant.start(epoch, now);
     }
 
     /// Does a little of the epoch's work, and `tells` of each pair that gains a key or loses one. Returns how

@@ -119,7 +119,7 @@ impl Ahead {
     }
 
     /// The sightings that were in force when the last epoch ended, and that their records no longer show.
-    pub fn former(&self) -> impl Iterator<Item = Sighting> {
+    pub fn former(&self) -> impl Iterator<Item = Sighting> + Clone {
         let lapsed = self.lapsed.iter().filter_map(|it| Some((it.0, it.1.until()?)));
         lapsed.chain(self.replaced.iter().copied())
     }

@@ -15,7 +15,7 @@ use super::message::{Finding, Message};
 use super::muting::Counting;
 use super::records::{Change, Records, Sweep};
 use crate::dated::Dated;
-use crate::dormant::Dormant;
+use crate::dormant::{Dormant, Forgotten};
 use crate::pair::{Pair, Record, keeper};
 use crate::tables::KEY_COUNTS;
 
@@ -62,12 +62,13 @@ pub struct Pairs {
 }
 
 impl Pairs {
-    pub fn new(scope: &Scope, retention: &Retention, has_text_ids: bool) -> Self {
+    /// It is told whether ids are text, and where to note what a leap makes it forget.
+    pub fn new(scope: &Scope, retention: &Retention, of_leaps: (bool, Forgotten)) -> Self {
         let link_of = |&pair: &Pair, &until: &Timestamp| Some((pair, until));
         Self {
             records: Records::new(scope, retention),
             key_counts: KEY_COUNTS.open(scope, retention),
-            dormant: Dormant::new(scope, ("dormant sightings", keeper), link_of, has_text_ids),
+            dormant: Dormant::new(scope, ("dormant sightings", keeper), link_of, of_leaps),
             touched: HashMap::with_hasher(scope.hasher()),
             sweep: Sweep::default(),
             now: Timestamp(i64::MIN),
@@ -91,13 +92,19 @@ impl Pairs {
     pub fn follow_leap(
         &mut self,
         (epoch, now): (Epoch, Timestamp),
-        (former, own): (impl Iterator<Item = (Pair, Timestamp)>, &[(Pair, Timestamp)]),
+        (former, own): (impl Iterator<Item = (Pair, Timestamp)> + Clone, &[(Pair, Timestamp)]),
         causes: &mut VecDeque<(Pair, Cause)>,
     ) {
         let (dormant, records) = (&mut self.dormant, self.records.now());
-        let may_have_leapt = dormant.start(epoch);
+        let may_have_leapt = dormant.start(epoch, now);
         if dormant.is_idle() {
             return;
+        }
+        // These are gone already, or were never recorded. The rest go as their pairs are corrected.
+        for (pair, until) in former.clone().chain(own.iter().copied()) {
+            if dormant.misses(until) && records.get(&pair).and_then(|it| it.until()) <= Some(now) {
+                dormant.note_lapse(until);
+            }
         }
         let recorded = records.iter().filter_map(|(&pair, it)| Some((pair, it.until()?)));
         let in_force = may_have_leapt.then(|| recorded.chain(former)).into_iter().flatten();
@@ -244,6 +251,7 @@ impl Pairs {
             let Some(touched) = reason.as_touched(record, self.now) else { continue };
             let old = touched.before(record);
             let new = touched.after((pair, old), &keys.present, self.now);
+            touched.latest_until(old).into_iter().for_each(|it| self.dormant.note_lapse(it));
             if let Some(count) = touched.keys_after((pair, old), &keys.present) {
                 keys.set(pair, (count > 1).then_some(count));
             }
@@ -314,6 +322,11 @@ impl Touched {
         })
     }
 
+    /// That of its sighting when this epoch ends, though it may have passed.
+    fn latest_until(&self, old: Record) -> Option<Timestamp> {
+        old.until().filter(|_| !self.is_unlinked).max(self.until)
+    }
+
     /// The pair when this epoch ends, if it is not cut.
     fn after(
         &self,
@@ -321,9 +334,9 @@ impl Touched {
         keys: &Keyed<Pair, u64>,
         now: Timestamp,
     ) -> Record {
-        let (sum, until) = if self.is_unlinked { (0, None) } else { (old.sum, old.until()) };
+        let sum = if self.is_unlinked { 0 } else { old.sum };
         let is_keyed = self.keys_after((pair, old), keys).map_or(old.is_keyed(), |it| it > 0);
-        Record::new(sum + self.delta, until.max(self.until).filter(|&it| it > now), false)
+        Record::new(sum + self.delta, self.latest_until(old).filter(|&it| it > now), false)
             .keyed(is_keyed)
     }
 }

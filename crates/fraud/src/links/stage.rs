@@ -17,6 +17,7 @@ use super::row::Row;
 use super::sums::Sums;
 use super::upcoming::{Upcoming, Waited};
 use crate::dated::Dated;
+use crate::dormant::Forgotten;
 use crate::dormant_ends::DormantEnds;
 use crate::keyed::Keys;
 use crate::pair::{HELD_WHILE_CUT, Pair, Record};
@@ -78,6 +79,7 @@ impl Links {
         sums: Sums,
     ) -> Self {
         let skipped_time = scope.skipped_time();
+        let of_leaps = (dormant_ends.is_some(), Forgotten::new(scope));
         Self {
             hasher: scope.hasher(),
             router: scope.router(),
@@ -89,8 +91,8 @@ impl Links {
             discounted: Vec::new(),
             closed_at: Box::new(scope.closed_at()),
             muting: Muting::new(scope, retention, kinds),
-            pairs: Pairs::new(scope, retention, dormant_ends.is_some()),
-            keys: Keys::new(scope, retention, dormant_ends.is_some()),
+            pairs: Pairs::new(scope, retention, of_leaps.clone()),
+            keys: Keys::new(scope, retention, of_leaps),
             dormant_ends,
             survey: Survey::default(),
             surveyor: Surveyor::new(exposure.clone(), scope.workers()),
