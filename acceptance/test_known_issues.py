@@ -2,11 +2,13 @@
 
 import json
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
-from backup_sites import Site
+from backup_sites import Site, result_of
 from broker import Topic
 from connector import Tally
+from loader import Loader
 from test_kafka_keyed import after_a_snapshot, after_writing, event, link
 from test_kafka_unlinks import sums
 
@@ -83,3 +85,33 @@ def test_known_bug_a_snapshot_removes_a_row_whose_commit_waits_for_a_standby(sit
     # The insert is in the log, and not yet visible.
     after_writing(topic, tally, event("c", 10, 1, link(1)))
     check(set(after_a_snapshot(topic, tally, event("r", 20, 2, link(2), snapshot="last"))), right={1, 2}, known={2})
+
+
+def test_known_bug_a_restored_cluster_takes_batches_that_are_resent_in_another_order(
+    sites: Sites, folder: Path
+) -> None:
+    def send(site: Site, *inputs: str) -> set[int]:
+        client = site.client()
+        for name in inputs:
+            epoch = client.send([(0, 1, 1) if name == "links" else (0, 1)], input=name, batch_id=(name, 0))
+            client.close(epoch)
+            client.wait_for(epoch)
+        return set(sums(site))
+
+    (old := sites(nodes=1)).pass_epochs(1)
+    old.back_up(folder.as_uri())
+    right = send(old, "links", "unlinks")
+    result_of((new := sites(nodes=1, empty=True)).begin_restore(folder.as_uri()))
+    check(send(new, "unlinks", "links"), right=right, known={1})
+
+
+def test_known_bug_a_move_changes_the_digest_of_an_id_that_has_collided(tmp_path: Path) -> None:
+    first, second = ":c990f7f79cb4c22", ":c2b96592581a7c0"
+    with (old := Loader(tmp_path / "old", ids="text")).client, (new := Loader(tmp_path, ids="text")).client:
+        for rows in [(first, "a", 1)], [(second, "b", 1), (first, "a", -1)]:
+            old.client.send(rows)
+            digest = old.finish().digest
+        assert old.run("export", "links", "--out", "../links.csv").returncode == 0
+        new.load("links.csv")
+        assert [set(it) for it in new.rows()] == [{second, "b", 1}]
+        check(new.finish().digest == digest, right=True, known=False)

@@ -52,9 +52,17 @@ format goes on above its highest version, and its partitions' reaches become mar
 ## What is not solved
 
 A blocking snapshot reads the table later than the place at which the stream paused, and the changes in between follow
-it. A row can so show its newest value, an older one, and the newest again. To leave those changes out would take proof
-that the snapshot has them. A commit's time is none, since a commit that waits for a replica is logged and not yet
-visible.
+it. To leave those out would take proof that the snapshot has them. A commit's time is none, since a commit that waits
+for a replica is logged and not yet visible. So they go [into one batch](bugs/rows-went-back-after-a-blocking-snapshot.md),
+if they fit.
+
+In three cases, one topic needs two results. These were argued, and nothing was built.
+
+| The topic | One history | The other | Why no stop |
+|---|---|---|---|
+| An insert, and then a snapshot without that row | Its commit still waits for a standby, so the row must stay. | It was deleted unseen, which is what snapshots are taken for. | Every repair would stop. To spare the rows of the last seconds would keep deleted ones, and a commit can wait for hours. No event says what a snapshot could see. |
+| A snapshot's first row, and then changes | The table has that one row. | Debezium crashed in a blocking snapshot, and a floor would remove the whole table. | It would stop at each snapshot of a table with one row, and an empty table leaves no record at all. Debezium's notifications would tell, but are off by default. |
+| Under one GTID, a pause, and then an earlier row at a later offset | Another server repeats the transaction from its middle. | The transaction sets that row again. | Any pause of a second in a large transaction would stop. `total_order` would tell, but Debezium's transaction metadata is off by default. |
 
 ## What the real thing showed
 
@@ -75,5 +83,5 @@ keys' records of three storms again.
 Reading the rule again showed one more doubt. A snapshot of a replica that is behind the topic puts older rows back, and
 the changes that would mend them are repeats. An independent test showed it with two MySQL servers. Now a MySQL snapshot
 that lies before a mark in the files clears the marks. If it does not, the other server's offsets show the repeats, and
-the connector stops. A PostgreSQL standby has its primary's places, so there it looks just like a repeated signal.
-Release 0.6 kept the older rows in both.
+the connector stops. A PostgreSQL standby has its primary's places, but
+[its snapshot shows that it is one](bugs/a-standbys-snapshot-left-its-older-rows.md). Release 0.6 kept the older rows in both.

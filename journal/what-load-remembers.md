@@ -14,9 +14,9 @@ different results.
 | Option | Outcome |
 |---|---|
 | Apply it again | Not built. A command that is repeated after a failure would undo later corrections. |
-| Tell the same file from a new one by its name and time | Not built. A script may write each correction to one name, and a copy of a folder has new times. |
+| Tell the same file from a new one by its name and time | Chosen only to decide whether to ask. To decide whether to apply it, a copy of a folder would count twice. |
 | Fail if any skipped row no longer stands | Not built. One unlink would fail every later load of a growing folder, and a script of daily files could not find its place after a restore. |
-| Always ask about unlinks, and about links only if the command names nothing but loaded files | Chosen. A folder, an `--at` and a restore each show that old files are expected. |
+| Always ask about unlinks, and about links if the command names nothing but loaded files, or if the file has another path or time than the one that was loaded | Chosen. A folder, an `--at` and a restore each show that old files are expected. |
 
 The job keeps sums, so a removal from a pair that is still linked shows nothing by itself. The pair is therefore also
 read as of the file's own epoch, and passes if it has not changed. Once that epoch has expired, such a file is refused.
@@ -32,7 +32,10 @@ Refusing every later load of links would remove all guessing. We refuse only tho
 as safe for an extract, and lets days of about one size through. `--allow-overlap` could have been the word. But a
 script would then give it always, and lose the checks that catch a sorted copy. So `--new` turns off only this refusal.
 
-Two files that share under half of their rows still pass, unless a column tells that they share events.
+Two files that share under half of their rows still pass, unless a column tells that they share events. The links
+0 to 4,999 and then 4,500 to 9,499 may be two exports that overlap, whose shared pairs count once. They may as well be two
+days on which 500 customers came back, whose pairs count twice. The second is the ordinary daily load, so a refusal of any
+shared row would put `--new` into every script, where it would excuse the first too.
 
 ## A keyed source's era and key
 
@@ -49,3 +52,7 @@ loading, among them `test_ordinary_files_are_taken`. It would not have covered H
 only option that names a column also turns off the check of its cells. Remembering the answer spares later loads, but
 not the first one of each documented program. `geloescht` and `geprueft` hold the same cells, so no rule on cells can
 tell them apart. What is left is to declare each source once, for every way in.
+
+A second reader agreed. The two files differ only in a word, so whatever tells them apart is a dictionary, and the next
+language or abbreviation passes it. To refuse only the columns of two values would still refuse `geprueft` and `is_fraud`,
+and pass a date of deletion.

@@ -19,3 +19,6 @@ was not built. It needs no change of the ledger's format.
 
 The manual's check of a move now compares the exports. That is never a false alarm, and also covers flags, sums and
 lapsing times, which no digest does.
+
+**Test.** `test_known_bug_a_move_changes_the_digest_of_an_id_that_has_collided` has two clusters with one and the same
+row, and two digests. So no `load` of today's exports can be right for both, and a fix needs a new export and a new input.

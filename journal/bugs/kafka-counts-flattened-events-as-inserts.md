@@ -17,6 +17,10 @@ as a producer that adds both links, so no reader can be right for both. Only ref
 `--plain-rows` is given would cover it. That was rejected: every command line would then have the option, which also
 turns off the signs above.
 
+A second reader agreed, and weighed a separate word for the topic's format, which would keep those signs. It would stop
+every running connector of JSON. And whoever has flattened the events, and removed their schema, key and header, has done
+so to get plain rows, and would give that word.
+
 **Cost.** A producer of plain rows with such keys needs `--plain-rows`, and so does Debezium's outbox router.
 
 **Tests.** `a_row_with_a_tables_key_may_be_a_flattened_update_unless_rows_are_said_to_be_plain`,

@@ -4,6 +4,11 @@
 batches that it never heard of, as after a restore. A flag and its clearing that are resent into one epoch are the very
 requests of a producer that first sent them into one, so any check would refuse that producer too.
 
+A second reader weighed having a restored cluster take only batches that name their old epoch. It cannot check those
+names, nor know that an epoch is whole, so it would only move the producers' word into a parameter, and refuse all new
+input meanwhile. An unlink and then a link, sent to one backup, are the right resending of one history and the wrong
+resending of another. `test_known_bug_a_restored_cluster_takes_batches_that_are_resent_in_another_order` shows it.
+
 On a timer, resending in the old order is now enough, since [a later row wins](../order-of-rows.md).
 
 An independent test of backups resent batches as the manual said. Cleared accounts were flagged again, and unlinked

@@ -6,8 +6,8 @@
 
 use std::collections::VecDeque;
 
-use hashbrown::HashMap;
 use hashbrown::hash_map::{Entry, IntoIter};
+use hashbrown::{HashMap, HashSet};
 use tidewater::{Epoch, Keyed, Retention, Scope, SecretHasher, Timestamp};
 use tidewater_rings::Present;
 
@@ -100,8 +100,11 @@ impl Pairs {
         if dormant.is_idle() {
             return;
         }
-        // These are gone already, or were never recorded. The rest go as their pairs are corrected.
-        for (pair, until) in former.clone().chain(own.iter().copied()) {
+        // These are gone already, or were never recorded. The rest, and unlinked pairs, are noted as they are corrected.
+        let mut unlinked = HashSet::with_hasher(*self.touched.hasher());
+        unlinked.extend(causes.iter().map(|it| it.0));
+        let lost = former.clone().chain(own.iter().copied()).filter(|it| !unlinked.contains(&it.0));
+        for (pair, until) in lost {
             if dormant.misses(until) && records.get(&pair).and_then(|it| it.until()) <= Some(now) {
                 dormant.note_lapse(until);
             }
