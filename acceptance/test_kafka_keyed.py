@@ -252,7 +252,11 @@ def test_the_changes_that_follow_a_snapshot_of_a_standby_replace_its_older_rows(
 
 def test_no_batch_ends_among_the_changes_that_a_blocking_snapshot_has_overtaken(sites: Sites, topic: Topic) -> None:
     # Row 0 goes through ten accounts before each snapshot reads it. Those changes outgrow an ordinary round.
-    records, ends_with_older_row, note = list[tuple[bytes, bytes]](), set[int](), random.Random(1).randbytes(100_000).hex()
+    records, ends_with_older_row, note = (
+        list[tuple[bytes, bytes]](),
+        set[int](),
+        random.Random(1).randbytes(100_000).hex(),
+    )
     for place in range(10_000, 40_000, 10_000):
         for key, part in enumerate(["first", "true", "last"]):
             row = link(place + 10 + key, note=note)

@@ -53,8 +53,8 @@ format goes on above its highest version, and its partitions' reaches become mar
 
 A blocking snapshot reads the table later than the place at which the stream paused, and the changes in between follow
 it. To leave those out would take proof that the snapshot has them. A commit's time is none, since a commit that waits
-for a replica is logged and not yet visible. So they go [into one batch](bugs/rows-went-back-after-a-blocking-snapshot.md),
-if they fit.
+for a replica is logged and not yet visible. So they go
+[into one batch](bugs/rows-went-back-after-a-blocking-snapshot.md), if they fit.
 
 In three cases, one topic needs two results. These were argued, and nothing was built.
 
@@ -84,4 +84,5 @@ Reading the rule again showed one more doubt. A snapshot of a replica that is be
 the changes that would mend them are repeats. An independent test showed it with two MySQL servers. Now a MySQL snapshot
 that lies before a mark in the files clears the marks. If it does not, the other server's offsets show the repeats, and
 the connector stops. A PostgreSQL standby has its primary's places, but
-[its snapshot shows that it is one](bugs/a-standbys-snapshot-left-its-older-rows.md). Release 0.6 kept the older rows in both.
+[its snapshot shows that it is one](bugs/a-standbys-snapshot-left-its-older-rows.md). Release 0.6 kept the older rows in
+both.

@@ -20,8 +20,8 @@ These were argued, and only the last was built.
 | **Keep only those whose `until` the leap has skipped** | Chosen. After a true outage that is at most the sightings that were in force before it, and any backlog of the outage itself. |
 
 What the last option misses is a sighting that outlasts the leap, and then lapses by the wrong clocks. It is early by at
-most the leap. A leap that is long beside the sightings leaves none such, and one that is short costs them little. The job
-notes the latest that it has missed, and the command then refuses unless the loss is allowed.
+most the leap. A leap that is long beside the sightings leaves none such, and one that is short costs them little. The
+job notes the latest that it has missed, and the command then refuses unless the loss is allowed.
 
 ## How it works
 

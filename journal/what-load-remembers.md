@@ -32,10 +32,10 @@ Refusing every later load of links would remove all guessing. We refuse only tho
 as safe for an extract, and lets days of about one size through. `--allow-overlap` could have been the word. But a
 script would then give it always, and lose the checks that catch a sorted copy. So `--new` turns off only this refusal.
 
-Two files that share under half of their rows still pass, unless a column tells that they share events. The links
-0 to 4,999 and then 4,500 to 9,499 may be two exports that overlap, whose shared pairs count once. They may as well be two
-days on which 500 customers came back, whose pairs count twice. The second is the ordinary daily load, so a refusal of any
-shared row would put `--new` into every script, where it would excuse the first too.
+Two files that share under half of their rows still pass, unless a column tells that they share events. The links 0 to
+4,999 and then 4,500 to 9,499 may be two exports that overlap, whose shared pairs count once. They may as well be two
+days on which 500 customers came back, whose pairs count twice. The second is the ordinary daily load, so a refusal of
+any shared row would put `--new` into every script, where it would excuse the first too.
 
 ## A keyed source's era and key
 
@@ -54,5 +54,5 @@ not the first one of each documented program. `geloescht` and `geprueft` hold th
 tell them apart. What is left is to declare each source once, for every way in.
 
 A second reader agreed. The two files differ only in a word, so whatever tells them apart is a dictionary, and the next
-language or abbreviation passes it. To refuse only the columns of two values would still refuse `geprueft` and `is_fraud`,
-and pass a date of deletion.
+language or abbreviation passes it. To refuse only the columns of two values would still refuse `geprueft` and
+`is_fraud`, and pass a date of deletion.

@@ -51,6 +51,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [moving-the-owner-refused-input](moving-the-owner-refused-input.md) | Moving the chain's owner cost a full save, and input waited for it |
 | [node-cut-off-from-the-leader-serves-nothing](node-cut-off-from-the-leader-serves-nothing.md) | A node that was cut off from the leader alone served nothing |
 | [node-with-no-sound-detour-serves-nothing](node-with-no-sound-detour-serves-nothing.md) | A node with no sound detour to the leader serves nothing |
+| [old-connectors-went-on-without-keys-unasked](old-connectors-went-on-without-keys-unasked.md) | Old connectors went on without keys unasked |
 | [old-disk-votes-while-leader-is-paused](old-disk-votes-while-leader-is-paused.md) | An old disk votes after 2 s, and an acknowledged batch is gone |
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
 | [one-shard-takes-a-growing-tree](one-shard-takes-a-growing-tree.md) | One shard takes much of a growing tree |
@@ -59,7 +60,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
-| [set-time-back-succeeded-without-the-sightings](set-time-back-succeeded-without-the-sightings.md) | `set-time-back` succeeded without bringing the sightings back |
+| [rows-went-back-after-a-blocking-snapshot](rows-went-back-after-a-blocking-snapshot.md) | Rows went back after a blocking snapshot |
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |
@@ -129,6 +130,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
 | [a-second-header-is-a-link](a-second-header-is-a-link.md) | With text ids, a second CSV header was loaded as a link |
 | [a-snapshots-floor-removed-rows-that-it-had](a-snapshots-floor-removed-rows-that-it-had.md) | A snapshot removed rows that it had |
+| [a-standbys-snapshot-left-its-older-rows](a-standbys-snapshot-left-its-older-rows.md) | A snapshot of a PostgreSQL standby left its older rows |
 | [a-start-synced-its-files-one-by-one](a-start-synced-its-files-one-by-one.md) | A start synced its files one by one |
 | [a-stray-file-ended-the-archive](a-stray-file-ended-the-archive.md) | A stray file in the store passed for a later history |
 | [a-surplus-replica-waited-for-a-broken-one](a-surplus-replica-waited-for-a-broken-one.md) | A crash soon after `set-replicas 1` held up `remove-node` for five minutes |
@@ -428,6 +430,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-refused-a-folder-half-way](load-refused-a-folder-half-way.md) | `load` refused a folder of over 2,000 files half-way |
 | [load-refused-a-folder-of-35000-files](load-refused-a-folder-of-35000-files.md) | `load` refused a folder of 35,000 files, and left their bookmarks |
 | [load-refuses-an-id-with-a-byte-order-mark](load-refuses-an-id-with-a-byte-order-mark.md) | `load` refused an id that begins with U+FEFF |
+| [load-skipped-a-folders-new-file-whose-rows-were-undone](load-skipped-a-folders-new-file-whose-rows-were-undone.md) | `load` skipped a folder's new file whose rows had been undone |
 | [load-skipped-a-second-unlink](load-skipped-a-second-unlink.md) | `load` skipped the second unlink of a pair, and called the epoch final |
 | [load-skipped-events-like-those-of-0-6](load-skipped-events-like-those-of-0-6.md) | `load` skipped new events if release 0.6 had loaded the same sightings |
 | [load-skipped-new-events-of-a-pair](load-skipped-new-events-of-a-pair.md) | `load` skipped new events that gave the same sightings as old ones |
@@ -638,6 +641,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [send-after-a-dry-run-sent-nothing](send-after-a-dry-run-sent-nothing.md) | `send` after `count_events` returned with no rows |
 | [send-keyed-took-rows-in-doubt](send-keyed-took-rows-in-doubt.md) | `send_keyed` took rows in doubt, and a refused call barred versions |
 | [sender-uses-up-another-tokens-batch-ids](sender-uses-up-another-tokens-batch-ids.md) | A sender used up the batch ids of another token's producer |
+| [set-time-back-succeeded-without-the-sightings](set-time-back-succeeded-without-the-sightings.md) | `set-time-back` succeeded without bringing the sightings back |
 | [shared-load-causes-an-election-or-a-generation](shared-load-causes-an-election-or-a-generation.md) | Shared load causes an election, or a new generation |
 | [short-path-is-too-far](short-path-is-too-far.md) | A path of four links is too far |
 | [shrink-to-two-leaves-a-batch-on-half-of-each-disk](shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | After a shrink to two nodes, one lost disk lost an acknowledged batch |

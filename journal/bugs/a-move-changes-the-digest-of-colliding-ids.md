@@ -21,4 +21,5 @@ The manual's check of a move now compares the exports. That is never a false ala
 lapsing times, which no digest does.
 
 **Test.** `test_known_bug_a_move_changes_the_digest_of_an_id_that_has_collided` has two clusters with one and the same
-row, and two digests. So no `load` of today's exports can be right for both, and a fix needs a new export and a new input.
+row, and two digests. So no `load` of today's exports can be right for both, and a fix needs a new export and a new
+input.

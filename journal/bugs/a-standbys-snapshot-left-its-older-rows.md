@@ -19,7 +19,7 @@ received place for the snapshot's, and never writes those changes again. The sam
 Each key's last event is then the old row, just as if the table had been changed back unseen. A blocking snapshot has
 the stream's last `txId`, and so does not show a standby.
 
-**Cost.** Repeats that follow a standby's snapshot are applied, [in one batch](rows-went-back-after-a-blocking-snapshot.md)
-if they fit.
+**Cost.** Repeats that follow a standby's snapshot are applied,
+[in one batch](rows-went-back-after-a-blocking-snapshot.md) if they fit.
 
 **Test.** `test_the_changes_that_follow_a_snapshot_of_a_standby_replace_its_older_rows`.

@@ -18,8 +18,8 @@ as a producer that adds both links, so no reader can be right for both. Only ref
 turns off the signs above.
 
 A second reader agreed, and weighed a separate word for the topic's format, which would keep those signs. It would stop
-every running connector of JSON. And whoever has flattened the events, and removed their schema, key and header, has done
-so to get plain rows, and would give that word.
+every running connector of JSON. And whoever has flattened the events, and removed their schema, key and header, has
+done so to get plain rows, and would give that word.
 
 **Cost.** A producer of plain rows with such keys needs `--plain-rows`, and so does Debezium's outbox router.
 

@@ -3,7 +3,8 @@
 **Fixed.**
 
 **How it showed.** A review of the known issues. Monday's file linked a pair, which was then unlinked. Tuesday's file
-had the same rows. In a folder, beside a new file or with `--at`, it was skipped with success, and the pair stayed apart.
+had the same rows. In a folder, beside a new file or with `--at`, it was skipped with success, and the pair stayed
+apart.
 
 **Cause.** `load` did not ask about links in those commands, since one unlink would then fail every later load of a
 growing folder. It knew a file only by its rows, so it could not tell Tuesday's from Monday's.

@@ -12,8 +12,9 @@ it. A batch could end among them.
 older than the snapshot's row. So a round now ends before those changes, or once each partition has had a later one. It
 waits for that for 40 polls, once for each snapshot, and fetches up to 64 MiB more meanwhile. Nothing is stored for it.
 
-In one run of each, PostgreSQL changed ten rows 250 times a second, and Debezium was seven seconds behind at each of five
-snapshots. Nine rounds ended with an older row before the fix, and none after. With Debezium on time, none did in either.
+In one run of each, PostgreSQL changed ten rows 250 times a second, and Debezium was seven seconds behind at each of
+five snapshots. Nine rounds ended with an older row before the fix, and none after. With Debezium on time, none did in
+either.
 
 **What is left.** The changes may not fit in one batch, which takes about 25,000, or may take over two seconds to come.
 A topic that has only the older change so far equals one in which that change is the newest, so some limit is needed. To

@@ -12,9 +12,9 @@ short. The command asked about none of that.
 command refuses, and says how long to wait. `--allow-loss` goes on, since nobody can wait out a leap of a year.
 
 A sighting that outlasts the leap, and then lapses by the wrong clocks, is not kept either, and the ledger cannot tell
-whether there was one. So each worker stores the latest such `until`, of a sighting or a keyed row, and the node asks the
-job first. Epochs can close between that question and the step. If any has, it asks again, and fails though the time is
-set back.
+whether there was one. So each worker stores the latest such `until`, of a sighting or a keyed row, and the node asks
+the job first. Epochs can close between that question and the step. If any has, it asks again, and fails though the time
+is set back.
 
 **Cost.** Without `--allow-loss`, the command needs a job that answers. A busy cluster whose sightings last longer than
 the leap has always lost some, so its operator must wait out the leap, or send them again.

@@ -24,12 +24,12 @@ type Skipped = Option<(i64, i64)>;
 /// So many changes are told at a time.
 const AT_A_TIME: usize = 1024;
 
-/// The first format whose checkpoints may hold what is [`Forgotten`].
+/// The first format whose checkpoints may hold what is [`Missed`].
 const FORGETTING_NOTED_SINCE_FORMAT: u32 = 20;
 
 /// The latest `until` that has passed on one worker after a leap, and that no dormant row keeps.
 #[derive(Clone)]
-pub struct Forgotten {
+pub struct Missed {
     latest: State<(), Timestamp>,
     is_noted: Arc<dyn Fn(Epoch) -> bool + Send + Sync>,
 }
@@ -44,7 +44,7 @@ pub struct Dormant<K, V> {
     skipped: Option<Skipped>,
     /// That epoch, and when it closed.
     close: (Epoch, Timestamp),
-    forgotten: Forgotten,
+    missed: Missed,
     /// The parts of the table that may have rows which are dormant no longer.
     unswept: Range<usize>,
     /// Each pair that has gained a dormant row or lost one. Only text ids need them.
@@ -56,7 +56,7 @@ impl<K: Record + Hash + Eq, V: Record + Copy> Dormant<K, V> {
         scope: &Scope,
         (name, place): (&str, fn(&Router, &K) -> WorkerId),
         link_of: fn(&K, &V) -> Option<(Pair, Timestamp)>,
-        (has_text_ids, forgotten): (bool, Forgotten),
+        (has_text_ids, missed): (bool, Missed),
     ) -> Self {
         Self {
             rows: scope.keyed_with(name, Placement::By(place), Packing::plain()),
@@ -64,7 +64,7 @@ impl<K: Record + Hash + Eq, V: Record + Copy> Dormant<K, V> {
             skipped_by: Box::new(scope.skipped_time()),
             skipped: None,
             close: (Epoch(0), Timestamp(i64::MIN)),
-            forgotten,
+            missed,
             unswept: 0..0,
             changes: has_text_ids.then(Vec::new),
         }
@@ -122,7 +122,7 @@ impl<K: Record + Hash + Eq, V: Record + Copy> Dormant<K, V> {
     /// Takes word that a pair's or a key's latest link lasts `until` then.
     pub fn note_lapse(&self, until: Timestamp) {
         if self.misses(until) {
-            self.forgotten.note(until, self.close);
+            self.missed.note(until, self.close);
         }
     }
 
@@ -154,7 +154,7 @@ impl<K: Record + Hash + Eq, V: Record + Copy> Dormant<K, V> {
     }
 }
 
-impl Forgotten {
+impl Missed {
     pub fn new(scope: &Scope) -> Self {
         let (latest, has_format) =
             (scope.local("forgotten in a leap"), scope.has_format(FORGETTING_NOTED_SINCE_FORMAT));

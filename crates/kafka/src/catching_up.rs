@@ -14,20 +14,22 @@ use crate::timings::{CATCHES_UP_WITHIN, POLL_EVERY};
 pub const EXTRA_BYTES: usize = 64 << 20;
 /// It is a count, so that a broker that is slow to answer does not use it up.
 const MOST_POLLS: u128 = CATCHES_UP_WITHIN.as_millis() / POLL_EVERY.as_millis();
+/// Each Debezium that writes to the topic has its own latest snapshot.
+const REMEMBERED: usize = 1024;
 
 /// A round's changes of which a snapshot may have had a newer row.
 #[derive(Default)]
 pub struct Overtaken {
-    /// What names that snapshot, and the timestamp of the earliest.
+    /// The first since the round last could have ended: what names its snapshot, and its timestamp.
     first: Option<(u128, i64)>,
     /// The partitions that end with one.
     unfinished: BTreeSet<usize>,
 }
 
-/// The last snapshot for which rounds have waited, and for how many polls. A database's clock may be hours behind
+/// The latest snapshots for which rounds have waited, each with its polls. A database's clock may be hours behind
 /// Debezium's, and all its changes then look overtaken, so each snapshot has only so many.
 #[derive(Default)]
-pub struct CatchingUp(u128, u128);
+pub struct CatchingUp(Vec<(u128, u128)>);
 
 /// Where a round is to end.
 #[derive(Debug, PartialEq)]
@@ -45,7 +47,9 @@ impl Overtaken {
             self.unfinished.remove(&found.partition);
             return;
         };
-        self.first = self.first.filter(|it| it.0 == snapshot).or(Some((snapshot, found.time)));
+        if self.unfinished.is_empty() {
+            self.first = Some((snapshot, found.time));
+        }
         self.unfinished.insert(found.partition);
     }
 }
@@ -54,10 +58,12 @@ impl CatchingUp {
     pub fn judge(&mut self, overtaken: &Overtaken, records: &Records) -> Cut {
         let first = overtaken.first.filter(|_| !overtaken.unfinished.is_empty());
         let Some((snapshot, since)) = first else { return Cut::Here };
-        *self = Self(snapshot, if self.0 == snapshot { self.1 + 1 } else { 0 });
+        let polls = self.0.extract_if(.., |it| it.0 == snapshot).next().map_or(0, |it| it.1 + 1);
+        self.0.insert(0, (snapshot, polls));
+        self.0.truncate(REMEMBERED);
         let earlier = records.iter().map(|it| it.iter().take_while(|it| it.time < since).count());
         match earlier.sum() {
-            _ if self.1 >= MOST_POLLS => Cut::Here,
+            _ if polls >= MOST_POLLS => Cut::Here,
             0 => Cut::Later,
             count => Cut::Earlier(count),
         }
@@ -92,9 +98,7 @@ mod tests {
     #[test]
     fn each_snapshot_holds_rounds_up_only_once() {
         let waits = &mut CatchingUp::default();
-        for snapshot in [7, 8] {
-            let held = (0..1000).filter(|_| cut(waits, &[(0, Some(snapshot))]) == Cut::Later);
-            assert_eq!(held.count() as u128, MOST_POLLS);
-        }
+        let held = (0..1000).filter(|it| cut(waits, &[(0, Some(it % 2))]) == Cut::Later);
+        assert_eq!(held.count() as u128, 2 * MOST_POLLS);
     }
 }

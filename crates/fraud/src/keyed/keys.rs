@@ -6,7 +6,7 @@ use compact_str::CompactString;
 use tidewater::{Epoch, Keyed, Retention, Router, Scope, SegmentSet, Timestamp, WorkerId};
 
 use crate::dated::{Dated, Table};
-use crate::dormant::{Dormant, Forgotten};
+use crate::dormant::{Dormant, Missed};
 use crate::inputs::{Fact, Says};
 use crate::key::{Bounds, Close, Entry, Key, LAPSES_MARKED_SINCE_FORMAT, Update};
 use crate::lapses::Lapses;
@@ -49,7 +49,7 @@ fn bounds_of(source: u64, all: &Keyed<u64, Bounds>) -> Bounds {
 
 impl Keys {
     /// It is told whether ids are text, and where to note what a leap makes it forget.
-    pub fn new(scope: &Scope, retention: &Retention, of_leaps: (bool, Forgotten)) -> Self {
+    pub fn new(scope: &Scope, retention: &Retention, of_leaps: (bool, Missed)) -> Self {
         let link_of = |_: &Key, it: &Entry| it.pair().zip(it.until());
         let entries = KEYS.open(scope, retention);
         let all = entries.clone();

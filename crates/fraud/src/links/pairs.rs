@@ -15,7 +15,7 @@ use super::message::{Finding, Message};
 use super::muting::Counting;
 use super::records::{Change, Records, Sweep};
 use crate::dated::Dated;
-use crate::dormant::{Dormant, Forgotten};
+use crate::dormant::{Dormant, Missed};
 use crate::pair::{Pair, Record, keeper};
 use crate::tables::KEY_COUNTS;
 
@@ -63,7 +63,7 @@ pub struct Pairs {
 
 impl Pairs {
     /// It is told whether ids are text, and where to note what a leap makes it forget.
-    pub fn new(scope: &Scope, retention: &Retention, of_leaps: (bool, Forgotten)) -> Self {
+    pub fn new(scope: &Scope, retention: &Retention, of_leaps: (bool, Missed)) -> Self {
         let link_of = |&pair: &Pair, &until: &Timestamp| Some((pair, until));
         Self {
             records: Records::new(scope, retention),

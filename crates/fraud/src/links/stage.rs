@@ -17,7 +17,7 @@ use super::row::Row;
 use super::sums::Sums;
 use super::upcoming::{Upcoming, Waited};
 use crate::dated::Dated;
-use crate::dormant::Forgotten;
+use crate::dormant::Missed;
 use crate::dormant_ends::DormantEnds;
 use crate::keyed::Keys;
 use crate::pair::{HELD_WHILE_CUT, Pair, Record};
@@ -79,7 +79,7 @@ impl Links {
         sums: Sums,
     ) -> Self {
         let skipped_time = scope.skipped_time();
-        let of_leaps = (dormant_ends.is_some(), Forgotten::new(scope));
+        let of_leaps = (dormant_ends.is_some(), Missed::new(scope));
         Self {
             hasher: scope.hasher(),
             router: scope.router(),

@@ -1,8 +1,10 @@
 //! Keyed rows that come shuffled, repeated and stale, beside every other input.
 
-use tidewater::{Ids, Timestamp};
-use tidewater_fraud::{KEYED_LINKS, KeyedLink, Op};
-use tidewater_rings::Limits;
+use std::collections::BTreeMap;
+
+use tidewater::{Ids, Scope, TestCluster, Timestamp};
+use tidewater_fraud::{KEYED_LINKS, KeyedLink, Op, SIGHTINGS, UNLINKS};
+use tidewater_rings::{LINKS, Limits};
 
 use crate::histories::seeds;
 use crate::model::Row;
@@ -136,5 +138,50 @@ fn a_keyed_link_that_has_lapsed_early_links_again_if_it_is_sent_after_the_time_i
         assert!(!is_linked_after(200, &Vec::from_iter(deletes.then(|| deletion.clone()))));
         assert!(!is_linked_after(20, &[]));
         assert_eq!(is_linked_after(30, std::slice::from_ref(&link)), links, "format {format}");
+    }
+}
+
+/// Epochs close at uneven times, so that some links lapse ahead of the close, and some on a wrong guess.
+#[test]
+fn the_job_says_exactly_how_late_the_links_were_to_last_that_outlasted_a_leap_and_lapsed() {
+    const THROUGH: i64 = 1000;
+    for seed in 0..40 {
+        let mut random = fastrand::Rng::with_seed(seed);
+        let job = |scope: &_| tidewater_fraud::dataflow(scope, &Ids::Numbers, Limits::default());
+        let mut run = TestCluster::new(job, 2, 3, seed).unwrap();
+        let (mut untils, mut forgotten, mut now) = (BTreeMap::new(), None, THROUGH);
+        for version in 0..12 {
+            let rows = Vec::from_iter((0..4).map(|_| (random.u8(..6), random.u64(1..6))));
+            for &(_, to) in rows.iter().filter(|it| it.0 == 0) {
+                run.feed(UNLINKS, &[(0u64, to)]);
+                untils.remove(&to);
+            }
+            for (place, (kind, to)) in rows.into_iter().enumerate().filter(|it| it.1.0 > 0) {
+                let until = now + random.i64(-2 * TICK..4 * TICK);
+                if kind == 1 && seed % 2 == 0 {
+                    run.feed(LINKS, &[(0u64, to, 1i8)]);
+                } else if kind == 2 && place == 0 && seed % 3 == 0 {
+                    let (key, pair) = (to.to_string().into(), (0u64, to));
+                    let op = Op::Link { key, pair, until: Some(Timestamp(until)) };
+                    run.feed(KEYED_LINKS, &[KeyedLink { source: "cards".into(), version, op }]);
+                    untils.insert(100 + to, until);
+                } else {
+                    run.feed(SIGHTINGS, &[(0u64, to, Timestamp(until))]);
+                    untils.entry(to).and_modify(|it| *it = until.max(*it)).or_insert(until);
+                }
+            }
+            run.set_closed_at(now);
+            run.set_skipped_time((0, THROUGH));
+            let done = if random.u8(..5) == 0 {
+                run.finish_epoch_and_restart()
+            } else {
+                run.finish_epoch()
+            };
+            let lapsed = untils.extract_if(.., |_, it| *it <= now).map(|it| it.1);
+            forgotten = forgotten.max(lapsed.filter(|&it| it > THROUGH).max());
+            let said = |it| run.ask::<Option<i64>>(it, Scope::FORGOTTEN, done.epoch, &());
+            assert_eq!(run.workers().filter_map(said).max(), forgotten, "seed {seed}");
+            now += random.i64(1..2 * TICK);
+        }
     }
 }
