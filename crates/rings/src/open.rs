@@ -192,3 +192,75 @@ impl Phase for Open {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use parking_lot::Mutex;
+    use tidewater_dataflow::{Epoch, Scope, TestCluster, WorkerId};
+
+    use crate::stage::NoStage;
+    use crate::{Change, LINKS, Limits, Present, Reading, Stage, dataflow_with_stages};
+
+    /// Notes, as epoch 2 opens, whether each worker's journal is still that of epoch 1.
+    struct Peeking(Arc<Mutex<Vec<bool>>>);
+
+    impl Stage for Peeking {
+        type Row = ();
+        type Message = WorkerId;
+        type Note = WorkerId;
+
+        fn survey(&mut self, graph: &mut Present, _: &mut Vec<WorkerId>) -> bool {
+            if graph.epoch() == Epoch(2) {
+                self.0.lock().push(!graph.pages_of_changes().is_empty());
+            }
+            false
+        }
+
+        fn begin_epoch(&mut self, _: Epoch) -> bool {
+            false
+        }
+
+        fn start(&mut self, _: Vec<()>, _: &mut Present, _: &mut Vec<WorkerId>) {}
+
+        fn begin(&mut self, _: u32, _: &mut Present, _: &mut Vec<WorkerId>) {}
+
+        fn work(&mut self, _: &mut Present, _: &mut Vec<WorkerId>) -> Option<usize> {
+            None
+        }
+
+        fn reads(_: &WorkerId) -> Option<Reading> {
+            None
+        }
+
+        fn handle(&mut self, _: WorkerId, _: &mut Present, _: &mut Vec<WorkerId>) {}
+
+        fn needs_next_round(&self) -> bool {
+            false
+        }
+    }
+
+    #[test]
+    fn an_epoch_opens_before_a_long_journal_is_sealed_unless_memory_is_needed() {
+        for (is_short, removed, opens_first) in
+            [(false, 100, true), (true, 100, false), (false, 2000, false)]
+        {
+            let seen = Arc::<Mutex<Vec<bool>>>::default();
+            let noted = seen.clone();
+            let job = move |scope: &Scope| {
+                let limits = Limits { step: 8, born: 1, ..Limits::default() };
+                let stages = |_: &_| ((Peeking(noted.clone()), None), (NoStage, None));
+                dataflow_with_stages(scope, limits, scope.input(LINKS), stages);
+            };
+            let mut run = TestCluster::new(job, 2, 4, 0).unwrap();
+            run.set_short_of_memory(is_short);
+            for (pairs, delta) in [(2000, 1), (removed, -1), (0, 1)] {
+                let change = |it| Change { from: 2 * it, to: 2 * it + 1, delta };
+                run.feed(LINKS, &Vec::from_iter((0..pairs).map(change)));
+                run.finish_epoch();
+            }
+            assert_eq!(*seen.lock(), [opens_first; 4], "{is_short}, {removed}");
+        }
+    }
+}

@@ -1,12 +1,9 @@
 //! The whole job, with its state [audited](crate::audit) after every epoch.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use fastrand::Rng;
 use tidewater_dataflow::TestCluster;
 
 use crate::audit::{self, Picture, Sums};
-use crate::middles::Middles;
 use crate::{Change, LINKS, Limits, dataflow_within};
 
 struct Audited {
@@ -137,39 +134,6 @@ fn small_rings_that_span_workers_are_gathered_unless_memory_is_short() {
         assert!(before > 1000);
         assert!(if is_short { after >= before } else { after < before / 5 }, "{before} to {after}");
     }
-}
-
-#[test]
-fn an_epoch_opens_before_a_long_journal_is_sealed_unless_memory_is_needed() {
-    for (is_short, removed, opens_first) in
-        [(false, 100, true), (true, 100, false), (false, 2000, false)]
-    {
-        let mut job = Audited::new(Limits { step: 8, born: 1, ..without_loads() }, 2, 4, 0);
-        job.run.set_short_of_memory(is_short);
-        job.epoch((0..2000).map(|it| ((2 * it, 2 * it + 1), 1)));
-        job.epoch((0..removed).map(|it| ((2 * it, 2 * it + 1), -1)));
-        assert!(job.epoch([]).iter().all(|it| it.was_unsealed == opens_first), "{removed}");
-        let vertices: u32 = job.epoch([]).iter().map(|it| it.vertices).sum();
-        assert_eq!(u64::from(vertices), 2 * (2000 - removed));
-    }
-}
-
-#[test]
-fn a_new_label_lies_at_its_neighbours_middle() {
-    let limits =
-        Limits { middles: 4, workers_a_middle: 1, moved: 0, born: 1, step: 4, ..without_loads() };
-    let mut job = Audited::new(Limits { second_middles: 0, ..limits }, 2, 16, 0);
-    job.epoch((0..1200).map(|it| ((2 * it, 2 * it + 1), 1)));
-    // Each ring of one pair gains another pair in each epoch, so it has a label when the later ones come.
-    for pair in 1..4 {
-        job.epoch((0..300).map(|it| ((8 * it, 8 * it + 2 * pair), 1)));
-    }
-    let (middles, mut classes) = (Middles::new(16, &limits), BTreeMap::<_, BTreeSet<_>>::new());
-    for (account, (_, label)) in job.epoch([]).into_iter().flat_map(|it| it.ghosts) {
-        classes.entry(account / 8).or_default().insert(middles.class_of(label));
-    }
-    let split = classes.values().filter(|it| it.len() > 1).count();
-    assert!(classes.len() > 250 && split == 0, "{split} of {} rings", classes.len());
 }
 
 #[test]

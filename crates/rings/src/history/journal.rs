@@ -99,11 +99,6 @@ impl Journal {
         }
     }
 
-    #[cfg(test)]
-    pub fn epoch(&self) -> Epoch {
-        self.epoch
-    }
-
     /// Whether anybody can ask how things were before this epoch. If not, it notes nothing, and all is new.
     pub fn has_a_past(&self) -> bool {
         self.has_a_past

@@ -74,3 +74,47 @@ impl ByTree {
         Some(self.0[self.0.binary_search_by_key(&tree, |it| it.0).ok()?].1)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{BTreeMap, BTreeSet};
+
+    use tidewater_dataflow::TestCluster;
+
+    use super::*;
+    use crate::{Change, LINKS, Limits, audit, dataflow_within};
+
+    #[test]
+    fn a_new_label_lies_at_its_neighbours_middle() {
+        let limits = Limits {
+            middles: 4,
+            workers_a_middle: 1,
+            second_middles: 0,
+            moved: 0,
+            born: 1,
+            step: 4,
+            ..Limits::default()
+        };
+        audit::begin();
+        let mut run =
+            TestCluster::new(move |it: &_| dataflow_within(it, limits), 2, 16, 0).unwrap();
+        // The first of every four pairs gains another in each epoch, so it has a label when the later ones come.
+        let pairs = Vec::from_iter((0..1200).map(|it| (2 * it, 2 * it + 1)));
+        let joins = |pair: u64| Vec::from_iter((0..300).map(|it| (8 * it, 8 * it + 2 * pair)));
+        let epochs = [pairs, joins(1), joins(2), joins(3), Vec::new()];
+        for links in &epochs {
+            run.feed(
+                LINKS,
+                &Vec::from_iter(links.iter().map(|&(from, to)| Change { from, to, delta: 1 })),
+            );
+            run.finish_epoch();
+        }
+        let pictures = audit::audit(3, &epochs.concat().into_iter().map(|it| (it, 1)).collect());
+        let (middles, mut classes) = (Middles::new(16, &limits), BTreeMap::<_, BTreeSet<_>>::new());
+        for (account, (_, label)) in pictures.into_iter().flat_map(|it| it.ghosts) {
+            classes.entry(account / 8).or_default().insert(middles.class_of(label));
+        }
+        let split = classes.values().filter(|it| it.len() > 1).count();
+        assert!(classes.len() > 250 && split == 0, "{split} of {} rings", classes.len());
+    }
+}
