@@ -3,6 +3,7 @@
 use super::dealer::{ACCOUNT, Dealer};
 use super::message::Message;
 use super::owner::Owner;
+use super::pieces::Pieces;
 use super::search::Search;
 use super::staged::{Bucket, GROUP, Role, Stage};
 use super::staging::{BUCKETS, Keys, Staging};
@@ -18,7 +19,11 @@ const GROWTH: f64 = 1.25;
 /// So many rounds after every vertex has had its chance, all start that have not been reached.
 const LAST_START: u32 = 7;
 const LAST_OFFERS: u32 = LAST_START + 1;
-const WRITING: u32 = LAST_OFFERS + 1;
+/// How far an offer runs along a path in one round, in the first search and in the second.
+static RUNS: std::sync::LazyLock<[u8; 2]> = std::sync::LazyLock::new(|| [var("R0", 4) as u8, var("R1", 16) as u8]);
+fn var(n: &str, d: u32) -> u32 { std::env::var(n).map_or(d, |it| it.parse().unwrap()) }
+/// The second search starts as if a piece of the first had this weight.
+const LIGHT_PIECE: u32 = 128;
 /// No piece is heavier than one part in so many of a shard, or the shards would be uneven.
 const PIECES_A_SHARD: u64 = 64;
 /// To sort or look at so many ends or places costs about as much as a message does.
@@ -37,6 +42,10 @@ enum Task {
         shares: [f64; 2],
         is_choosy: bool,
     },
+    /// These three are for [light pieces](super::pieces). The second search comes before the last, from [`Self::Sort`] on.
+    NameLight,
+    Introduce,
+    PlaceLight,
     WriteHomes,
     SendRows,
     /// This owner sends on the little that it has staged, in the first round, and takes no further part.
@@ -53,6 +62,12 @@ pub struct Load {
     fewest_searched: usize,
     staging: Staging,
     search: Search,
+    pieces: Pieces,
+    /// The workers that have yet to be told that this owner has a light piece, and whether any owner has told of one.
+    untold: std::ops::Range<Home>,
+    has_heard_of_light: bool,
+    /// The first round of the second search, while that is under way.
+    second_from: Option<u32>,
     /// That of all its vertices.
     weight: u64,
     /// How many buckets this round has looked at, or how many rows it has sent.
@@ -61,25 +76,25 @@ pub struct Load {
 }
 
 impl Task {
-    fn of(round: u32, limits: Limits) -> Self {
+    /// That of a round of a search, for pieces of about so many `vertices`, or `None` once the search is over.
+    fn of_search(round: u32, vertices: u32) -> Option<Self> {
         // In the first round of the search, one vertex starts for every few pieces.
-        let all_tried = 2 + f64::from(limits.piece).log(GROWTH) as u32;
+        let all_tried = 2 + f64::from(vertices).log(GROWTH) as u32;
         let share_by = |round: u32| match round {
             1 => 0.0,
             _ => GROWTH.powi(round as i32 - all_tried as i32),
         };
         let (all, none) = ([0.0, 1.0], [0.0; 2]);
         let search = |shares, is_choosy| Self::Search { shares, is_choosy };
-        match (round, round.saturating_sub(all_tried)) {
+        Some(match (round, round.saturating_sub(all_tried)) {
             (0, _) => Self::Sort,
             (1, _) => Self::Build,
             (_, 0) => search([round - 1, round].map(share_by), true),
             (_, 1) => search(all, true),
             (_, LAST_START) => search(all, false),
             (_, ..=LAST_OFFERS) => search(none, false),
-            (_, WRITING) => Self::WriteHomes,
-            _ => Self::SendRows,
-        }
+            _ => return None,
+        })
     }
 }
 
@@ -98,6 +113,10 @@ impl Load {
             fewest_searched,
             staging: Staging::new(Keys(key)),
             search: Search::default(),
+            pieces: Pieces::new(Keys(key)),
+            untold: 0..0,
+            has_heard_of_light: false,
+            second_from: None,
             weight: 0,
             progress: 0,
             has_ended: false,
@@ -112,6 +131,7 @@ impl Load {
         shards: impl Iterator<Item = (Home, u64)>,
     ) {
         self.search.dealer = Dealer::new(worker, workers, shards);
+        self.untold = 0..workers as Home;
     }
 
     /// Counts a new account, and returns whether its row is to be [staged](Self::stage).
@@ -148,11 +168,50 @@ impl Load {
     }
 
     pub fn begin(&mut self, round: u32) {
-        (self.task, self.progress) = (Task::of(round, self.limits), 0);
-        self.search.begin_round(Task::of(round + 1, self.limits) == Task::WriteHomes);
+        if self.task == Task::Introduce {
+            self.second_from = Some(round);
+            std::mem::swap(&mut self.search.dealer, &mut self.pieces.search.dealer);
+        }
+        let (from, vertices) = match self.second_from {
+            Some(from) => (from, self.limits.piece.div_ceil(LIGHT_PIECE)),
+            None => (0, self.limits.piece),
+        };
+        self.task = match (self.task, Task::of_search(round - from, vertices)) {
+            (Task::NameLight, _) => Task::Introduce,
+            (Task::PlaceLight, _) => Task::WriteHomes,
+            (Task::WriteHomes | Task::SendRows, _) => Task::SendRows,
+            (_, Some(task)) => task,
+            (_, None) if self.second_from.take().is_some() => {
+                std::mem::swap(&mut self.search.dealer, &mut self.pieces.search.dealer);
+                Task::PlaceLight
+            }
+            (_, None) if self.has_heard_of_light => Task::NameLight,
+            (_, None) => Task::WriteHomes,
+        };
+        if self.task == Task::WriteHomes {
+            (self.pieces, self.search.light) = Default::default();
+        }
+        self.progress = 0;
         let share = self.weight / PIECES_A_SHARD;
         let least = (self.limits.piece / 64).max(4 * ACCOUNT);
-        self.search.piece = (share.min(self.limits.piece.into()) as u32).max(least);
+        let piece = (share.min(self.limits.piece.into()) as u32).max(least);
+        self.search.lightest = piece / var("LIGHT", 8);
+        let run = RUNS[usize::from(self.second_from.is_some())];
+        let piece = if self.second_from.is_some() { piece / var("P1", 1) } else { piece };
+        let search = self.current_search();
+        (search.piece, search.run) = (piece, run);
+        search.begin_round(Task::of_search(round + 1 - from, vertices).is_none());
+    }
+
+    fn current_search(&mut self) -> &mut Search {
+        if self.second_from.is_some() { &mut self.pieces.search } else { &mut self.search }
+    }
+
+    /// Call it whenever the first search may have found a light piece.
+    fn tell_of_light(&mut self, out: &mut Vec<Message>) {
+        if !self.search.light.is_empty() {
+            out.extend(self.untold.by_ref().map(Message::Again));
+        }
     }
 
     /// Call it once the first round has begun. An owner that has staged only because it had no account, and has met few,
@@ -166,18 +225,26 @@ impl Load {
 
     pub fn handle(&mut self, messages: &[Message], owner: &mut impl Owner, out: &mut Vec<Message>) {
         for messages in messages.chunks(GROUP) {
-            if self.task != Task::Stage {
-                self.search.handle(messages, owner, out);
-                continue;
-            }
-            owner.prefetch(&Vec::from_iter(messages.iter().map(Message::account)));
-            for &message in messages {
-                let Message::Mirror { to, from, delta } = message else {
-                    unreachable!("only mirrors travel with the rows")
-                };
-                if owner.home(to).is_none() {
-                    self.add((to, from), (0, delta), owner);
+            self.has_heard_of_light |= messages.iter().any(|it| matches!(it, Message::Again(_)));
+            match self.task {
+                Task::Stage => self.hear_mirrors(messages, owner),
+                Task::NameLight | Task::Introduce => {
+                    self.pieces.handle(&mut self.search, messages, owner, out);
                 }
+                _ => self.current_search().handle(messages, owner, out),
+            }
+        }
+        self.tell_of_light(out);
+    }
+
+    fn hear_mirrors(&mut self, messages: &[Message], owner: &mut impl Owner) {
+        owner.prefetch(&Vec::from_iter(messages.iter().map(Message::account)));
+        for &message in messages {
+            let Message::Mirror { to, from, delta } = message else {
+                unreachable!("only mirrors travel with the rows")
+            };
+            if owner.home(to).is_none() {
+                self.add((to, from), (0, delta), owner);
             }
         }
     }
@@ -188,6 +255,7 @@ impl Load {
         while done < budget.max(1) {
             let sent = out.len();
             let Some(more) = self.work_a_little(owner, out) else { return true };
+            self.tell_of_light(out);
             done += more.max(out.len() - sent);
         }
         false
@@ -207,7 +275,7 @@ impl Load {
 
     /// Returns how many messages' worth it has done, or `None` if the round has no work left.
     fn work_a_little(&mut self, owner: &mut impl Owner, out: &mut Vec<Message>) -> Option<usize> {
-        let Self { staging, search, .. } = self;
+        let Self { staging, search, pieces, .. } = self;
         if !staging.has_begun() || self.task == Task::Stage || self.has_ended {
             return None;
         } else if self.task == Task::SendAll {
@@ -221,13 +289,24 @@ impl Load {
                 bucket.map(|it| send_rows(&it, owner)).or_else(|| staging.send_the_rest(owner));
             (self.progress, self.has_ended) = (self.progress + sent.unwrap_or(0), sent.is_none());
             return sent;
-        } else if self.progress == BUCKETS {
-            return Some(search.take_turns(out)).filter(|&it| it > 0);
+        } else if let Task::NameLight | Task::PlaceLight = self.task {
+            let light = search.light.chunks(GROUP).nth(self.progress)?.to_vec();
+            self.progress += 1;
+            return Some(match self.task {
+                Task::NameLight => Pieces::name(search, &light, out),
+                _ => pieces.place(search, &light, out),
+            });
+        }
+        let is_second = self.second_from.is_some();
+        if self.progress == BUCKETS || is_second && !pieces.staging.has_begun() {
+            return Some(self.current_search().take_turns(out)).filter(|&it| it > 0);
         }
         let bucket = self.progress;
         self.progress += 1;
         let looks = match self.task {
+            Task::Sort if is_second => pieces.sort(bucket, owner),
             Task::Sort => staging.sort(bucket, self.limits.hub, &mut search.dealer, owner),
+            Task::Build if is_second => pieces.add_bucket(search, owner),
             Task::Build => {
                 let weight = search.staged.add_bucket(staging, owner);
                 search.find_leaves();
@@ -236,8 +315,9 @@ impl Load {
             }
             Task::Search { shares, is_choosy } => {
                 let draw = mix(staging.keys.0 ^ self.weight ^ (bucket as u64) << 48) as u32;
-                search.start(bucket, shares, is_choosy, draw)
+                self.current_search().start(bucket, shares, is_choosy, draw)
             }
+            Task::Introduce => Pieces::introduce(search, bucket, out),
             _ => LOOKS_A_MESSAGE * write_homes(&search.staged.buckets[bucket], owner),
         };
         Some(looks.div_ceil(LOOKS_A_MESSAGE))

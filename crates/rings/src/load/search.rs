@@ -16,8 +16,6 @@ use super::owner::Owner;
 use super::staged::{GROUP, Id, Role, Stage, Staged, Vertex};
 use crate::ids::Home;
 
-/// How far an offer runs along a path in one round.
-const RUN: u8 = 16;
 /// A prime above any bucket's number of places, so that its multiples visit them all.
 const STRIDE: u64 = 2_654_435_761;
 
@@ -27,6 +25,11 @@ pub struct Search {
     pub dealer: Dealer,
     /// The most that a piece weighs.
     pub piece: u32,
+    /// A piece that is lighter, and borders on another, is not placed. Its root is listed as `light`.
+    pub lightest: u32,
+    pub light: Vec<Id>,
+    /// How far an offer runs along a path in one round.
+    pub run: u8,
     is_last_round: bool,
     /// The vertices that have something to do in this round, and in the next.
     due: Vec<Id>,
@@ -84,7 +87,7 @@ impl Search {
                     (self.staged[id].awaited, self.staged[id].stage) = (0, Stage::Waiting);
                     self.finish_if_due(id, out);
                 }
-                Stage::Offering => self.send_offers(id, RUN, out),
+                Stage::Offering => self.send_offers(id, self.run, out),
                 _ => {}
             }
         }
@@ -111,8 +114,8 @@ impl Search {
                         self.hear_last_word(id, (from, Role::Apart), home, out);
                     }
                 }
-                Message::Echo { to, from, weight, near } => match searched(from) {
-                    Some((id, role)) => self.hear_echo(id, (from, role), (weight, near), out),
+                Message::Echo { to, from, weight, near, border } => match searched(from) {
+                    Some((id, role)) => self.hear_echo(id, (from, role), (weight, near, border), out),
                     None => self.cut_off(from, (weight, owner.home(to).or(near)), out),
                 },
                 Message::Place { home, is_with_parent, .. } => {
@@ -122,7 +125,8 @@ impl Search {
                     parted.for_each(|it| it.role = Role::Apart);
                     self.place(id, home, out);
                 }
-                Message::Mirror { .. } => unreachable!("mirrors travel with the rows"),
+                Message::Again(_) => {}
+                _ => unreachable!("it is for another round"),
             }
         }
     }
@@ -137,6 +141,8 @@ impl Search {
         self.staged[id].awaited -= 1;
         if self.staged[id].stage != Stage::Unreached {
             self.set_role(id, from, Role::Offered);
+            let (keys, vertex) = (self.staged.keys, &mut self.staged[id]);
+            vertex.border ^= keys.key(keys.key(from) ^ keys.key(vertex.account)) as u16;
             return self.finish_if_due(id, out);
         }
         self.set_role(id, from, Role::Parent);
@@ -153,7 +159,7 @@ impl Search {
         &mut self,
         id: Id,
         (from, role): (u64, Role),
-        (weight, near): (u32, Option<Home>),
+        (weight, near, border): (u32, Option<Home>, u16),
         out: &mut Vec<Message>,
     ) {
         let vertex = &mut self.staged[id];
@@ -165,7 +171,7 @@ impl Search {
             (vertex.stage, vertex.awaited) = (Stage::Waiting, 1);
         }
         if weight < self.piece / 5 * 2 && vertex.weight + weight <= self.piece {
-            vertex.weight += weight;
+            (vertex.weight, vertex.border) = (vertex.weight + weight, vertex.border ^ border);
             self.hear_last_word(id, (from, Role::Child), near, out);
         } else {
             self.cut_off(from, (weight, near), out);
@@ -214,18 +220,27 @@ impl Search {
 
     #[inline]
     fn finish_if_due(&mut self, id: Id, out: &mut Vec<Message>) {
-        let Vertex { awaited: 0, stage: Stage::Waiting, account, weight, home: near, .. } =
+        let Vertex { awaited: 0, stage: Stage::Waiting, account, weight, home: near, border, .. } =
             self.staged[id]
         else {
             return;
         };
         self.staged[id].stage = Stage::Finished;
         if let Some(parent) = self.staged.ends(id).iter().find(|it| it.role == Role::Parent) {
-            out.push(Message::Echo { to: parent.far, from: account, weight, near });
+            out.push(Message::Echo { to: parent.far, from: account, weight, near, border });
+        } else if border != 0 && weight < self.lightest {
+            self.staged[id].stage = Stage::LightRoot;
+            self.light.push(id);
         } else {
-            let home = self.dealer.deal(weight, near);
-            self.place(id, home, out);
+            self.deal(id, out);
         }
+    }
+
+    /// Places the piece of a root.
+    #[inline]
+    pub fn deal(&mut self, id: Id, out: &mut Vec<Message>) {
+        let home = self.dealer.deal(self.staged[id].weight, self.staged[id].home);
+        self.place(id, home, out);
     }
 
     /// Makes a piece of the subtree that has echoed.
@@ -236,7 +251,7 @@ impl Search {
     }
 
     #[inline]
-    fn place(&mut self, id: Id, home: Home, out: &mut Vec<Message>) {
+    pub fn place(&mut self, id: Id, home: Home, out: &mut Vec<Message>) {
         (self.staged[id].home, self.staged[id].stage) = (Some(home), Stage::Placed);
         let children = self.staged.ends(id).iter().filter(|it| it.role == Role::Child);
         out.extend(children.map(|it| Message::Place { to: it.far, home, is_with_parent: true }));

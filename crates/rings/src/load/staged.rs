@@ -48,6 +48,9 @@ pub enum Stage {
     Offering,
     Waiting,
     Finished,
+    /// It is the root of a piece that waits for the [second search](super::pieces), or another vertex of one.
+    LightRoot,
+    Light,
     Placed,
 }
 
@@ -63,7 +66,32 @@ pub struct Vertex {
     pub offered: u16,
     /// Until it is placed, the home of an old account that it or one of its children is linked to.
     pub home: Option<Home>,
+    /// The exclusive or of a hash of each link that was offered both ways, here or at its children. A link with both
+    /// ends in the piece cancels, so a whole ring has 0.
+    pub border: u16,
     pub stage: Stage,
+}
+
+const _: () = assert!(size_of::<Vertex>() == 32);
+
+impl Vertex {
+    /// The root of its piece, if that is light and the vertex has been told.
+    #[inline]
+    pub fn root(&self) -> Option<u64> {
+        let low = u32::from(self.awaited) << 16 | u32::from(self.offered);
+        match self.stage {
+            Stage::LightRoot => Some(self.account),
+            Stage::Light => Some(u64::from(self.weight) << 32 | u64::from(low)),
+            _ => None,
+        }
+    }
+
+    /// A vertex that has echoed needs neither its weight nor its counts, so the root takes their room.
+    #[inline]
+    pub fn set_root(&mut self, root: u64) {
+        (self.weight, self.awaited) = ((root >> 32) as u32, (root >> 16) as u16);
+        (self.offered, self.stage) = (root as u16, Stage::Light);
+    }
 }
 
 #[derive(Default)]

@@ -98,7 +98,11 @@ impl Run {
         for _ in 0..out.len().div_ceil(2) {
             let message =
                 out.swap_remove(self.random.usize(out.len().saturating_sub(999)..out.len()));
-            inboxes[self.owner(message.account())].push(message);
+            let to = match message {
+                Message::Again(to) => to.into(),
+                _ => self.owner(message.account()),
+            };
+            inboxes[to].push(message);
         }
         self.loads.iter_mut().zip(inboxes).for_each(|it| it.0.handle(&it.1, &mut self.model, out));
     }
