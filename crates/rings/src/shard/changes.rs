@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use super::{COUNTED, Derived, Shard, Witness};
 use crate::fetch::GROUP;
 use crate::graph::Vertex;
-use crate::ids::{Home, Label, Port, Slot};
+use crate::ids::{ABSENT, Home, Label, Port, Slot};
 use crate::message::{Message, Row};
 use crate::route;
 use crate::top::{FromTop, ToTop};
@@ -17,7 +17,19 @@ const HUB_AMONG_NEIGHBOURS: u32 = 16;
 /// On an overfull shard, so is one with that divided by so many.
 const HUB_OF_THE_OVERFULL: u32 = 16;
 
+/// A shard is collapsing once an epoch has left it fewer links by one for so many that it still has.
+const COLLAPSING_ONE_IN: u64 = 16;
+
 impl Shard<'_> {
+    /// Whether this epoch removes so many links that the shard should repair only once, when all rows have arrived.
+    /// Until then a graph falls into many open trees, which the middles would hear of only to see them go.
+    #[inline]
+    pub fn is_collapsing(&self) -> bool {
+        let Derived { counts, live_links, .. } = &*self.derived;
+        let fewest = (self.saved.limits.staged as u64 / 2).max(live_links / COLLAPSING_ONE_IN);
+        counts.went > counts.came + fewest
+    }
+
     /// Applies rows whose key has its home here.
     pub fn apply(&mut self, rows: &[Row], witness: &mut impl Witness, out: &mut Vec<Message>) {
         let prefetch = |shard: &Self, group: Option<&[Row]>| {
@@ -66,6 +78,8 @@ impl Shard<'_> {
             let old = self.add(ends, delta, is_move, witness);
             if old <= 0 && old + delta > 0 {
                 ends.into_iter().for_each(|it| self.consider_hub(it, witness, out));
+            } else if self.is_collapsing() {
+                self.withdraw_if_unused(far, out);
             }
             return;
         }
@@ -73,6 +87,17 @@ impl Shard<'_> {
         ends.into_iter()
             .filter(|&it| it != 0)
             .for_each(|it| slots.note_if_unused(&self.forest, it));
+    }
+
+    /// A ghost that has lost its last link need not wait for a repair to say so. Its home then opens no tree for it.
+    #[inline]
+    fn withdraw_if_unused(&mut self, slot: Slot, out: &mut Vec<Message>) {
+        let vertex = self.forest.graph().at(slot);
+        if let Some(to) = vertex.home().filter(|_| !vertex.has_ends())
+            && let Some(old) = self.derived.sharing.withdraw(slot)
+        {
+            out.push(Message::Ghost { to, account: vertex.id, old, new: ABSENT });
+        }
     }
 
     /// Returns the old sum.

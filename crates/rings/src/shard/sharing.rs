@@ -116,6 +116,14 @@ impl Sharing {
         self.doubted.push(slot);
     }
 
+    /// Takes back what a ghost has told its home, until the next repair. Returns its old label, if it had told any.
+    #[inline]
+    pub fn withdraw(&mut self, slot: Slot) -> Option<Label> {
+        let old = Some(std::mem::take(self.told(slot))).filter(|&it| it != ABSENT)?;
+        self.doubt(slot);
+        Some(self.label(old))
+    }
+
     pub fn has_news(&self) -> bool {
         !(self.doubted.is_empty() && self.edges.is_settled())
     }
