@@ -173,3 +173,18 @@ fn a_load_leaves_few_open_trees_in_any_epoch_though_it_comes_in_two_halves() {
         assert!(open < 5000, "{open} trees are open");
     }
 }
+
+#[test]
+fn a_graph_that_goes_in_one_epoch_opens_few_trees_on_the_way() {
+    let mut job = Audited::new(Limits { staged: 64, ..Limits::default() }, 2, 6, 0);
+    let mut random = Rng::with_seed(1);
+    let links = Vec::from_iter((0..24_000).map(|_| (random.u64(..12_000), random.u64(..12_000))));
+    let ports = |pictures: Vec<Picture>| pictures.iter().map(|it| it.ports).sum::<u32>();
+    job.epoch(links.iter().map(|&it| (it, 1)));
+    for some in links.chunks(500) {
+        job.feed(some.iter().map(|&it| (it, -1)));
+        job.run.cut_off();
+    }
+    let (before, after) = (ports(job.epoch([])), ports(job.epoch([])));
+    assert!(after < before + 1000, "{before} to {after}");
+}

@@ -9,6 +9,7 @@ use crate::graph::Vertex;
 
 pub fn audit(forest: &Forest) {
     assert!(!forest.needs_repair());
+    assert_eq!(forest.size(), forest.trees(Tier::Lower).iter().map(|it| it.size).sum::<u32>());
     let seams = audit_tier(forest, Tier::Lower);
     assert_eq!(audit_tier(forest, Tier::Upper), BTreeMap::new(), "the upper forest has no seams");
     let (upper, mut lifted) = (forest.graph_of(Tier::Upper), BTreeMap::new());

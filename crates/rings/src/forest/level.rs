@@ -54,6 +54,8 @@ pub struct Work {
     pub digest: u64,
     /// How many times a repair has placed a vertex.
     pub placed: u64,
+    /// How many vertices are in trees.
+    pub in_trees: u32,
     /// Vertices whose parent has gone, vertices in no tree with the tree that they left, and links between trees.
     pub orphans: Vec<u32>,
     pub lost: Vec<(u32, u32)>,
@@ -110,7 +112,8 @@ impl SavedLevel {
             let large =
                 (0..).zip(trees.iter()).filter(|it| it.1.size > 0 && it.1.is(Tree::HAS_SMALLEST));
             let smallest = Smallest::of(large.map(|it| it.0), &graph);
-            *work = Work { generation, free_trees: free.collect(), smallest, ..Work::default() };
+            let (free_trees, in_trees) = (free.collect(), trees.iter().map(|it| it.size).sum());
+            *work = Work { generation, in_trees, free_trees, smallest, ..Work::default() };
         }
         let stands_for = self.stands_for.lock();
         Level { tier: self.tier, bounds: self.bounds, graph, trees, weights, stands_for, work }

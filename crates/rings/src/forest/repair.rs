@@ -195,6 +195,7 @@ impl<W: Witness> Mender<'_, '_, W> {
         (tree.size, tree.shared) = (tree.size - 1, tree.shared - u32::from(it.is_shared()));
         push_if(left_heavy, it.is_linked() & (tree.size >= heavy.min(large)), (slot, it.tree));
         push_if(&mut level.work.lost, it.is_linked(), (slot, it.tree));
+        level.work.in_trees -= 1;
         self.witness.slot(level.tier, slot, &it);
         let lost = level.graph.at_mut(slot);
         (lost.tree, lost.parent, lost.rank) = (0, 0, it.tree);
@@ -256,6 +257,7 @@ impl<W: Witness> Mender<'_, '_, W> {
             it.add(totals, false);
             (it.size, it.shared) = (it.size + 1, it.shared + u32::from(old.is_shared()));
             it.promise(old.degree());
+            level.work.in_trees += 1;
         }
         let rank = rank_under(level.graph.at(parent), &old);
         if rank > DEEP {

@@ -94,6 +94,11 @@ impl<'a> Forest<'a> {
         self.lower.work.placed + self.upper.work.placed
     }
 
+    /// How many of the lower tier's vertices are in trees.
+    pub fn size(&self) -> u32 {
+        self.lower.work.in_trees
+    }
+
     /// The lower tier's graph.
     #[inline]
     pub fn graph(&self) -> &Graph<'a> {

@@ -20,8 +20,9 @@ const GROWTH: f64 = 1.25;
 const LAST_START: u32 = 7;
 const LAST_OFFERS: u32 = LAST_START + 1;
 /// How far an offer runs along a path in one round, in the first search and in the second.
-static RUNS: std::sync::LazyLock<[u8; 2]> = std::sync::LazyLock::new(|| [var("R0", 4) as u8, var("R1", 16) as u8]);
-fn var(n: &str, d: u32) -> u32 { std::env::var(n).map_or(d, |it| it.parse().unwrap()) }
+const RUNS: [u8; 2] = [2, 8];
+/// A piece is light under one part in so many of the most that it may weigh.
+const LIGHT_ONE_IN: u32 = 8;
 /// The second search starts as if a piece of the first had this weight.
 const LIGHT_PIECE: u32 = 128;
 /// No piece is heavier than one part in so many of a shard, or the shards would be uneven.
@@ -195,9 +196,8 @@ impl Load {
         let share = self.weight / PIECES_A_SHARD;
         let least = (self.limits.piece / 64).max(4 * ACCOUNT);
         let piece = (share.min(self.limits.piece.into()) as u32).max(least);
-        self.search.lightest = piece / var("LIGHT", 8);
+        self.search.lightest = piece / LIGHT_ONE_IN;
         let run = RUNS[usize::from(self.second_from.is_some())];
-        let piece = if self.second_from.is_some() { piece / var("P1", 1) } else { piece };
         let search = self.current_search();
         (search.piece, search.run) = (piece, run);
         search.begin_round(Task::of_search(round + 1 - from, vertices).is_none());

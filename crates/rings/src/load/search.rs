@@ -115,7 +115,9 @@ impl Search {
                     }
                 }
                 Message::Echo { to, from, weight, near, border } => match searched(from) {
-                    Some((id, role)) => self.hear_echo(id, (from, role), (weight, near, border), out),
+                    Some((id, role)) => {
+                        self.hear_echo(id, (from, role), (weight, near, border), out)
+                    }
                     None => self.cut_off(from, (weight, owner.home(to).or(near)), out),
                 },
                 Message::Place { home, is_with_parent, .. } => {
@@ -220,8 +222,9 @@ impl Search {
 
     #[inline]
     fn finish_if_due(&mut self, id: Id, out: &mut Vec<Message>) {
-        let Vertex { awaited: 0, stage: Stage::Waiting, account, weight, home: near, border, .. } =
-            self.staged[id]
+        let Vertex {
+            awaited: 0, stage: Stage::Waiting, account, weight, home: near, border, ..
+        } = self.staged[id]
         else {
             return;
         };

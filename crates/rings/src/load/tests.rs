@@ -294,6 +294,14 @@ fn a_load_places_accounts_about_as_well_as_one_thread_that_sees_the_whole_graph(
 }
 
 #[test]
+fn a_deep_graph_is_placed_in_large_pieces() {
+    for shape in ["path", "ladder", "deep-tree", "grid-critical"] {
+        let ours = quality(&loaded(Model::default(), &initial_rows(shape, 0.0003, 1), 2), 2);
+        assert!(ours.open_trees < 0.004 && ours.fullest < 1.1, "{shape}: {ours:?}");
+    }
+}
+
+#[test]
 fn late_accounts_join_their_old_neighbours_unless_that_would_overfill_a_shard() {
     let rows = Vec::from_iter((1000..31_000).map(|it| match it % 3 {
         1 => (it, it / 3 % 1000, 1),

@@ -17,6 +17,9 @@ use crate::numbering::{LabelColumn, SavedLabelColumn};
 
 /// Before the close, a repair waits until it has a message for so many of the vertices that the last one placed.
 const PLACED_A_MESSAGE: u64 = 2;
+/// If an epoch's last repair places most labels, and too many for its messages, then earlier ones spare it nothing.
+/// For as long as the last places most labels, they then wait for so many messages for each vertex that it placed.
+const HEARD_WHILE_FUTILE: u64 = 16;
 /// While more are waiting, a repair follows about so many messages, whose vertices are then still in the cache.
 const BATCH: u64 = if cfg!(test) { 20 } else { 1024 };
 
@@ -39,6 +42,8 @@ struct Cache {
     /// The vertices that the last repair placed, and those that all have placed.
     cost: u64,
     placed: u64,
+    /// Whether a repair before the close would be done all over again after it.
+    is_futile: bool,
 }
 
 pub struct Top<'a> {
@@ -105,16 +110,18 @@ impl<'a> Top<'a> {
     ) -> Option<()> {
         loop {
             self.tell(budget, out)?;
-            let Cache { cost, ref inbox, .. } = *self.cache;
+            let Cache { cost, is_futile, ref inbox, .. } = *self.cache;
             let heard = inbox.heard as u64;
-            let pays = heard > 0 && PLACED_A_MESSAGE * heard >= cost;
+            let enough =
+                if is_futile { HEARD_WHILE_FUTILE * cost } else { cost / PLACED_A_MESSAGE };
+            let pays = heard > 0 && heard >= enough;
             let is_due = if inbox.is_empty() {
                 pays || has_closed
             } else {
                 pays && heard >= BATCH && !inbox.is_far_behind(usize::MAX)
             };
             if self.forest.is_repairing() || is_due && self.forest.needs_repair() {
-                self.repair(budget)?;
+                self.repair(has_closed, budget)?;
             } else if *budget == 0 {
                 return None;
             } else if let Some(messages) = self.cache.inbox.pop() {
@@ -134,12 +141,18 @@ impl<'a> Top<'a> {
         self.cache.verdicts.go_on(&mut self.forest, labels, budget, out)
     }
 
-    fn repair(&mut self, budget: &mut usize) -> Option<()> {
+    fn repair(&mut self, has_closed: bool, budget: &mut usize) -> Option<()> {
         let cache = &mut *self.cache;
         self.forest.repair(budget, &mut cache.verdicts).then_some(())?;
         self.forest.forget_touched();
         let placed = std::mem::replace(&mut cache.placed, self.forest.placed());
-        (cache.inbox.heard, cache.cost) = (0, cache.placed - placed);
+        let heard = std::mem::take(&mut cache.inbox.heard) as u64;
+        cache.cost = cache.placed - placed;
+        if has_closed {
+            let places_most = 2 * cache.cost > u64::from(self.forest.size()).max(BATCH);
+            cache.is_futile =
+                places_most && (cache.is_futile || cache.cost > PLACED_A_MESSAGE * heard);
+        }
         cache.verdicts.begin_labels();
         Some(())
     }
@@ -170,5 +183,45 @@ impl<'a> Top<'a> {
             self.forest.ring_members(Tier::Lower, tree, &mut slots);
         }
         slots.into_iter().map(|it| labels.label(it)).for_each(each);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_dataflow::TestCluster;
+
+    use super::*;
+    use crate::ids::Port;
+    use crate::limits::Limits;
+
+    /// Changes one in so many links of a path, and returns whether the top has repaired.
+    fn change(top: &mut Top, one_in: usize, deltas: &[i8], has_closed: bool) -> bool {
+        let label = |port| Label::new(Port(port), 0);
+        for &delta in deltas {
+            let edge = |it| ToTop::Edge { a: label(it), b: label(it + 1), delta };
+            top.handle((10..4000).step_by(one_in).map(edge).collect());
+        }
+        assert!(top.work(has_closed, usize::MAX, &mut |_, _| {}));
+        !top.forest.needs_repair()
+    }
+
+    #[test]
+    fn a_top_waits_for_the_close_while_its_last_repairs_place_most_labels() {
+        let dataflow = |scope: &Scope| {
+            let bounds = Bounds { small: 32, full: 1 << 19, giant: 256 };
+            let saved = SavedTop::new(scope, Middles::top(1, &Limits::default()), bounds);
+            scope.epochs().inspect(move |_, ()| {
+                let top = &mut saved.lock();
+                change(top, 1, &[1], true);
+                assert!(change(top, 1, &[-1, 1], false));
+                change(top, 100, &[-1], true);
+                assert!(!change(top, 100, &[1], false));
+                assert!(!change(top, 1, &[-1, 1], false), "a few cuts have placed most labels");
+                assert!(change(top, 1, &[-1, 1].repeat(10), false), "what waits is bounded");
+                change(top, 4000, &[-1], true);
+                assert!(change(top, 100, &[-1, 1], false));
+            });
+        };
+        TestCluster::new(dataflow, 1, 1, 0).unwrap().finish_epoch();
     }
 }
