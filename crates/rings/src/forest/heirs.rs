@@ -3,6 +3,8 @@
 //! Above the shards a tree's number stands for its label or its alias. If that changed, each of the tree's ghosts would
 //! have to speak, or each label below it be told again. No answer depends on this.
 
+use fixedbitset::FixedBitSet;
+
 use super::level::Level;
 use super::tree::Tree;
 use super::witness::{Tier, Witness};
@@ -11,6 +13,7 @@ use crate::map::Map;
 
 /// A tree is large if it has so many times as many accounts as a small one has vertices.
 const LARGE: u64 = 8;
+const SORTED_ONE_IN: usize = 4096;
 
 /// Call it when both tiers have been mended, before their trees are released. Returns the cost.
 pub fn keep_numbers(lower: &mut Level, upper: &mut Level, witness: &mut impl Witness) -> usize {
@@ -38,11 +41,16 @@ fn origins(level: &Level) -> Vec<(u32, (u32, u64))> {
     let large = LARGE * u64::from(level.bounds.small);
     let tree_of = |slot| level.graph.at(slot).tree;
     let arrivals = level.work.arrivals.iter().copied();
-    let mut arrivals =
-        Vec::from_iter(arrivals.filter(|it| level.tree(tree_of(it.0)).accounts >= large));
-    // A vertex may have passed through another tree.
-    arrivals.sort_by_key(|it| it.0);
-    arrivals.dedup_by_key(|it| it.0);
+    let arrivals = arrivals.filter(|it| level.tree(tree_of(it.0)).accounts >= large);
+    let mut arrivals = Vec::from_iter(arrivals);
+    // A vertex may have passed through another tree. If very many have arrived, a bit for each slot is cheaper.
+    if arrivals.len() < level.graph.len() as usize / SORTED_ONE_IN {
+        arrivals.sort_by_key(|it| it.0);
+        arrivals.dedup_by_key(|it| it.0);
+    } else {
+        let mut seen = FixedBitSet::with_capacity(level.graph.len() as usize);
+        arrivals.retain(|it| !seen.put(it.0 as usize));
+    }
     for (slot, old) in arrivals.into_iter().filter(|&(slot, old)| tree_of(slot) != old) {
         let (origin, votes) = origins.entry(tree_of(slot)).or_insert((old, 0));
         let accounts = level.totals_of(slot).accounts;

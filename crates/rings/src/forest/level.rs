@@ -309,6 +309,13 @@ impl Level<'_> {
         }
     }
 
+    #[inline]
+    pub fn forget_smallest(&mut self, tree: u32) {
+        if self.tree(tree).is(Tree::HAS_SMALLEST) {
+            self.work.smallest.forget(tree);
+        }
+    }
+
     /// Frees a touched tree if it is empty, or else makes sure of its smallest id. Returns the cost.
     ///
     /// The search of a small tree waits for [`Self::search_small_trees`].
@@ -317,9 +324,7 @@ impl Level<'_> {
         let it = *self.tree(tree);
         if it.size == 0 {
             self.work.free_trees.push(tree);
-            if it.is(Tree::HAS_SMALLEST) {
-                self.work.smallest.forget(tree);
-            }
+            self.forget_smallest(tree);
         } else if it.is(Tree::HAS_SMALLEST) {
             if it.is(Tree::STALE) {
                 let Some(least) = self.work.smallest.least(tree, &self.graph) else {

@@ -11,7 +11,7 @@
 //! |---|---|
 //! | What is saved of a tree, and the bounds | `tree` |
 //! | One tier's vertices and trees, and their totals | `level`, `least` |
-//! | How a tier is mended | `repair`, `roots`, `heirs` |
+//! | How a tier is mended | `repair`, `roots`, `heirs`, `uprooting` |
 //! | The two tiers together | `tiers`, `seams` |
 
 #[cfg(test)]
@@ -29,6 +29,7 @@ mod tiers;
 mod tree;
 #[cfg(test)]
 pub mod trial;
+mod uprooting;
 mod witness;
 
 pub use budget::Cursor;

@@ -10,6 +10,7 @@ use super::budget::Cursor;
 use super::level::Level;
 use super::roots::Roots;
 use super::tree::Tree;
+use super::uprooting;
 use super::witness::Witness;
 use crate::fetch::{BURST, Fetched, push_if};
 use crate::graph::Vertex;
@@ -49,6 +50,11 @@ enum Step {
     NoteOrphans,
     ChooseRoots,
     CutOff,
+    /// These four come in place of all up to [`Self::Plant`], when a tier is [uprooted](uprooting).
+    EmptyTrees,
+    LoseAll,
+    Replant,
+    FindLost,
     Join(Over),
     Flood(Over),
     Plant,
@@ -72,6 +78,10 @@ pub struct Repair {
 }
 
 impl Repair {
+    pub fn begin_by_uprooting(&mut self) {
+        self.step = Step::EmptyTrees;
+    }
+
     /// Returns `None` if the budget was spent first.
     pub fn run(
         &mut self,
@@ -95,6 +105,36 @@ impl Repair {
                     cursor.run(budget, |at| mender.cut_off(at, chosen))?;
                     mender.level.work.orphans.clear();
                     Step::Join(Over::Back)
+                }
+                Step::EmptyTrees => {
+                    let Mender { level, witness, .. } = &mut mender;
+                    cursor.run(budget, |at| {
+                        uprooting::empty_tree(level, at as u32, chosen, *witness)
+                    })?;
+                    chosen.sort_unstable_by_key(|&(tree, size)| (size, tree));
+                    Step::LoseAll
+                }
+                Step::LoseAll => {
+                    cursor.run(budget, |at| mender.lose_if_in_a_tree(at))?;
+                    Step::Replant
+                }
+                Step::Replant => {
+                    while {
+                        flooded.run(budget, |at| mender.spread(at, Over::Lost))?;
+                        mender.queue.clear();
+                        chosen.pop().map(|it| mender.replant(it.0)).is_some()
+                    } {}
+                    Step::FindLost
+                }
+                Step::FindLost => {
+                    let vertices = mender.level.graph.vertices();
+                    cursor.run(budget, |at| {
+                        let it = vertices.get(at)?;
+                        push_if(chosen, (it.tree == 0) & it.is_linked(), (at as u32, 0));
+                        Some(1)
+                    })?;
+                    mender.choose_roots(chosen);
+                    Step::Plant
                 }
                 Step::Join(over) => {
                     cursor.run(budget, |at| mender.join(chosen, at, over))?;
@@ -196,11 +236,34 @@ impl<W: Witness> Mender<'_, '_, W> {
         push_if(left_heavy, it.is_linked() & (tree.size >= heavy.min(large)), (slot, it.tree));
         push_if(&mut level.work.lost, it.is_linked(), (slot, it.tree));
         level.work.in_trees -= 1;
-        self.witness.slot(level.tier, slot, &it);
-        let lost = level.graph.at_mut(slot);
-        (lost.tree, lost.parent, lost.rank) = (0, 0, it.tree);
-        push_if(&mut level.work.moved, it.is_shared(), slot);
+        self.lose(slot, &it);
         Some(cost)
+    }
+
+    /// Takes a vertex out of a tree that counts it no longer.
+    #[inline(always)]
+    fn lose(&mut self, slot: u32, it: &Vertex) {
+        self.witness.slot(self.level.tier, slot, it);
+        let lost = self.level.graph.at_mut(slot);
+        (lost.tree, lost.parent, lost.rank) = (0, 0, it.tree);
+        push_if(&mut self.level.work.moved, it.is_shared(), slot);
+    }
+
+    #[inline]
+    fn lose_if_in_a_tree(&mut self, at: usize) -> Option<usize> {
+        let it = *self.level.graph.vertices().get(at)?;
+        if it.tree != 0 {
+            self.lose(at as u32, &it);
+        }
+        Some(1)
+    }
+
+    /// Starts an emptied tree again, unless another has taken its root.
+    fn replant(&mut self, tree: u32) {
+        let root = self.level.tree(tree).root;
+        if self.level.graph.at(root).tree == 0 && self.level.graph.at(root).is_linked() {
+            self.place(root, 0, tree);
+        }
     }
 
     #[inline]

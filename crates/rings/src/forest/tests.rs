@@ -152,6 +152,9 @@ fn trees_and_seams_equal_a_union_find_with_any_budget() {
                     saved.lock().close_seams(random.usize(..3), epoch, witness);
                     change(&mut saved.lock(), model, random, witness);
                     let budget = any_budget(random);
+                    if saved.lock().is_shattered() || mix(random.get_seed()).is_multiple_of(8) {
+                        saved.lock().uproot();
+                    }
                     while !saved.lock().repair(&mut { budget }, witness) {
                         if breaks_off && random.u8(..20) == 0 {
                             return;
@@ -220,4 +223,35 @@ fn a_huge_tree_finds_its_next_smallest_ids_before_it_needs_them() {
             }
         }
     });
+}
+
+#[test]
+fn a_shattered_forest_is_uprooted_for_less_and_its_largest_tree_keeps_its_number() {
+    let dataflow = |scope: &tidewater_dataflow::Scope| {
+        let bounds = Bounds { small: 32, full: 1 << 20, giant: 256 };
+        let saved = ["walked", "uprooted"].map(|name| SavedForest::new(scope, name, bounds));
+        scope.epochs().inspect(move |_, ()| {
+            let costs = [false, true].map(|uproots| {
+                let (forest, mut budget) = (&mut saved[usize::from(uproots)].lock(), usize::MAX);
+                (0..4000).for_each(|it| _ = forest.push(Vertex::at_home(it)));
+                (1..4000).for_each(|it| _ = forest.add(it, it + 1, 1, &mut ()));
+                assert!(!forest.is_shattered() && forest.repair(&mut { budget }, &mut ()));
+                let number = forest.graph().at(1).tree;
+                forest.add(3990, 3991, -1, &mut ());
+                assert!(!forest.is_shattered());
+                for at in (20..3980).step_by(20) {
+                    forest.add(at, at + 1, -1, &mut ());
+                    forest.add(at, at + 20, 1, &mut ());
+                }
+                assert!(forest.is_shattered());
+                uproots.then(|| forest.uproot());
+                assert!(forest.repair(&mut budget, &mut ()));
+                audit(forest);
+                assert_eq!(forest.graph().at(3000).tree, number);
+                usize::MAX - budget
+            });
+            assert!(3 * costs[1] < 2 * costs[0], "{costs:?}");
+        });
+    };
+    tidewater_dataflow::TestCluster::new(dataflow, 1, 1, 0).unwrap().finish_epoch();
 }

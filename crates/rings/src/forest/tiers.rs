@@ -12,6 +12,7 @@ use super::level::{Level, SavedLevel, Weight};
 use super::repair::Repair;
 use super::seams::Lift;
 use super::tree::{Bounds, Totals, Tree};
+use super::uprooting;
 use super::witness::{Tier, Witness};
 use crate::change::mix;
 use crate::graph::{Graph, Vertex};
@@ -284,6 +285,19 @@ impl<'a> Forest<'a> {
     /// An empty tree must give up its label before the next repair.
     pub fn repair(&mut self, budget: &mut usize, witness: &mut impl Witness) -> bool {
         !self.needs_repair() || self.go_on(budget, witness).is_some()
+    }
+
+    /// Whether the next repair would cut off nearly every vertex.
+    pub fn is_shattered(&self) -> bool {
+        self.lower.needs_repair() && uprooting::is_shattered(&self.lower)
+    }
+
+    /// Begins a repair that [places every vertex anew](uprooting). [`Self::repair`] goes on with it.
+    pub fn uproot(&mut self) {
+        assert!(!self.is_repairing());
+        uprooting::forget_links(&mut self.lower, &self.upper);
+        self.progress.repair.begin_by_uprooting();
+        self.progress.step = Step::Lower;
     }
 
     fn go_on(&mut self, budget: &mut usize, witness: &mut impl Witness) -> Option<()> {

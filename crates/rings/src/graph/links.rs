@@ -221,13 +221,22 @@ impl Graph<'_> {
     /// instructions apart overlap, so the lists in the column have loops of their own.
     #[inline(always)]
     pub fn prefetch_around(&self, slots: impl Iterator<Item = u32> + Clone) {
+        // Along a path they come two at a time, and to clear room for a whole burst would cost more than the rest.
+        match slots.size_hint() {
+            (_, Some(..=4)) => self.prefetch_around_up_to::<4>(slots),
+            _ => self.prefetch_around_up_to::<BURST>(slots),
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_around_up_to<const MOST: usize>(&self, slots: impl Iterator<Item = u32> + Clone) {
         let (vertices, lists) = (&self.vertices[..], &self.lists[..]);
         slots.clone().for_each(|it| prefetch(vertices, it as usize));
-        let (mut apart, mut count) = ([[0; 2]; BURST], 0);
+        let (mut apart, mut count) = ([[0; 2]; MOST], 0);
         for it in slots.map(|it| &vertices[it as usize]) {
             let inline = std::hint::select_unpredictable(it.class() == 0, it.ends, [0; 2]);
             inline.into_iter().for_each(|it| prefetch(vertices, it as usize));
-            apart[count % BURST] = [it.ends[0], it.ends[1].min(FETCHED_NEIGHBOURS)];
+            apart[count % MOST] = [it.ends[0], it.ends[1].min(FETCHED_NEIGHBOURS)];
             count += usize::from(it.class() > 0);
         }
         let apart =

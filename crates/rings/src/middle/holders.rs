@@ -1,5 +1,7 @@
 //! Which workers hold each giant's alias by way of this middle, and so must hear of its ring. It is not saved.
 
+use smallvec::SmallVec;
+
 use crate::fetch::BURST;
 use crate::ids::Home;
 use crate::look_up::Ring;
@@ -16,7 +18,7 @@ struct Holder {
 #[derive(Default)]
 pub struct Holders {
     /// By alias, in order of worker.
-    holders: Map<u32, Vec<Holder>>,
+    holders: Map<u32, SmallVec<[Holder; 4]>>,
     /// The aliases that may have gained or lost a holder, and what the top has said of giants, in this epoch.
     changed: Vec<u32>,
     news: Map<u32, Giant>,

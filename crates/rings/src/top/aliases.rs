@@ -1,10 +1,10 @@
 //! What the workers have been told of each alias, and which old giant each new one continues. It is not saved.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::fast::FixedState;
-use hashbrown::HashMap;
+use hashbrown::{HashMap, HashSet};
+use smallvec::SmallVec;
 
 use super::messages::{FromTop, Giant};
 use crate::look_up::Ring;
@@ -23,17 +23,17 @@ struct Alias {
     origin: u64,
     votes: u64,
     /// In order of worker.
-    holders: Vec<Holder>,
+    holders: SmallVec<[Holder; 6]>,
 }
 
 #[derive(Default)]
 pub struct Aliases {
     aliases: HashMap<u32, Alias, FixedState>,
     /// About how many accounts have gone from each old giant to each new one, by their names.
-    flows: BTreeMap<(u64, u64), u64>,
+    flows: HashMap<(u64, u64), u64, FixedState>,
     /// The old giant that each new one continues, and the names of those old ones.
-    continues: BTreeMap<u64, u64>,
-    continued: BTreeSet<u64>,
+    continues: HashMap<u64, u64, FixedState>,
+    continued: HashSet<u64, FixedState>,
 }
 
 impl Aliases {
@@ -85,7 +85,9 @@ impl Aliases {
     /// Pairs old giants with new ones, from the largest flow down.
     pub fn pair(&mut self) {
         let mut flows = Vec::from_iter(std::mem::take(&mut self.flows));
-        flows.sort_by_key(|&((old, new), accounts)| (Reverse(accounts), old != new));
+        flows.sort_unstable_by_key(|&((old, new), accounts)| {
+            (Reverse(accounts), old != new, old, new)
+        });
         (self.continues, self.continued) = Default::default();
         for ((old, new), _) in flows {
             if !self.continues.contains_key(&new) && self.continued.insert(old) {

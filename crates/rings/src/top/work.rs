@@ -143,6 +143,9 @@ impl<'a> Top<'a> {
 
     fn repair(&mut self, has_closed: bool, budget: &mut usize) -> Option<()> {
         let cache = &mut *self.cache;
+        if cache.is_futile && !self.forest.is_repairing() && self.forest.is_shattered() {
+            self.forest.uproot();
+        }
         self.forest.repair(budget, &mut cache.verdicts).then_some(())?;
         self.forest.forget_touched();
         let placed = std::mem::replace(&mut cache.placed, self.forest.placed());
@@ -218,7 +221,7 @@ mod tests {
                 assert!(!change(top, 100, &[1], false));
                 assert!(!change(top, 1, &[-1, 1], false), "a few cuts have placed most labels");
                 assert!(change(top, 1, &[-1, 1].repeat(10), false), "what waits is bounded");
-                change(top, 4000, &[-1], true);
+                change(top, 100, &[-1, 1], true);
                 assert!(change(top, 100, &[-1, 1], false));
             });
         };
