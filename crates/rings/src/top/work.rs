@@ -222,7 +222,7 @@ mod tests {
                 assert!(!change(top, 1, &[-1, 1], false), "a few cuts have placed most labels");
                 assert!(change(top, 1, &[-1, 1].repeat(10), false), "what waits is bounded");
                 change(top, 100, &[-1, 1], true);
-                assert!(change(top, 100, &[-1, 1], false));
+                assert!(change(top, 1, &[-1, 1], false));
             });
         };
         TestCluster::new(dataflow, 1, 1, 0).unwrap().finish_epoch();
