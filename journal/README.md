@@ -153,9 +153,11 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 
 | Entry | In short |
 |---|---|
+| [a-top-that-waits](a-top-that-waits.md) | Such a top waits for the close, and then plants all its trees anew. `join` and `chords` become quicker than in 0.5, and `shuffle` remains the slowest shape. |
 | [alerts](alerts.md) | A stage after solving stores each epoch's alerts, which costs 20 to 35 ms an epoch with 100,000 flags. |
 | [beside-peers](beside-peers.md) | Time every contender with one script, on one file and the same cores, and compare every digest. |
 | [changes-beside-compaction](changes-beside-compaction.md) | An epoch's changes no longer wait for its moves, and moves cost less. They are no fewer, because no rule that we tried made fewer moves pay. |
+| [collapsing-shards](collapsing-shards.md) | A shard whose epoch removes a sixteenth of its links repairs only once, and its ghosts withdraw before that. The removal in `late-graph` takes 77 ms for 1,335. |
 | [converting-segments](converting-segments.md) | A frozen crate decodes the released blocks, and the job sends their links to the shards before the next epoch opens. |
 | [cost-of-a-change](cost-of-a-change.md) | Keep the huge pages, handle an open epoch's messages in instalments, and prefetch in bursts. |
 | [cost-of-a-teams-row](cost-of-a-teams-row.md) | New text ids enter the register as they arrive, and a look-up asks fewer questions. That saves a few percent, and every aim is still missed. At the target's own mix, look-ups cost far more than rows do. |
@@ -170,6 +172,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [fresh-rings](fresh-rings.md) | A design from a blank page does an ordinary change with a sixth of the CPU and a quarter of the bytes. Bounded trees remove its stalls on most awkward shapes, but its top is still one thread. |
 | [history-of-ghosts](history-of-ghosts.md) | Each epoch notes what it overwrites, and reads take a copy of the present back through those notes. Look-ups are as quick as with segments or quicker, but history costs twice the time and the bytes that we aimed at. |
 | [hot-account](hot-account.md) | Keep a hot anchor's links on its neighbours' workers. |
+| [joining-light-pieces](joining-light-pieces.md) | A load cut deep graphs into pieces of 20 to 160 accounts. A second search joins those, which makes `ladder-storm` six times as quick. |
 | [keyed-rows](keyed-rows.md) | A key's greatest version wins, so repeats are harmless, for about 240 bytes more a link. |
 | [labels](labels.md) | Send one worker six bytes for each probed edge, so that an ordinary epoch is solved in four hops. |
 | [large-pieces](large-pieces.md) | Let the larger piece stay put, drop a remembered branch in one hop, and talk to a solver in lists. |
@@ -219,6 +222,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | Entry | In short |
 |---|---|
 | [awkward-shapes-at-size](awkward-shapes-at-size.md) | Estimate `hub-loss`, `twins`, `tree` and bursts on 128 machines, and compare all 35 shapes with the last release. |
+| [awkward-shapes-on-virtual-cores](awkward-shapes-on-virtual-cores.md) | One core can give the latency of 32, if each worker has a clock that its own CPU time advances. All 35 shapes are timed so, beside release 0.5. |
 | [awkward-shapes](awkward-shapes.md) | Make 35 hostile graphs from sliding windows, so that they run at any scale, in parts, and are checked. |
 | [black-box-checker](black-box-checker.md) | Check the promises from the documents alone, by recording first and judging later. |
 | [bugs-found-by-review](bugs-found-by-review.md) | Read what the simulator does not run. Two of the bugs found there lost acknowledged data. |
