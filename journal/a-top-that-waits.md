@@ -48,6 +48,7 @@ after a load or a restore does not know to wait.
 |---|---|
 | Small trees above the shards, so that a cut costs little: full at 64, 256 or 2,048 | `shuffle` took 51, 98 and 78 ms against 67, and `join` 32, 34 and 24 against 20. With 64 the last repair placed only 9,000, but seams and 3,800 aliases cost what that saved. |
 | Gaps between ranks, so that an orphan can hang from a sibling ([the patch](../experiments/rings/gaps-between-ranks.patch)) | About 5% less CPU on `hub-loss` and `ladder-storm`, which is within the noise, and the same worst epoch |
+| Hang a large piece back on by any link, and lower the ranks from there to the root ([the patch](../experiments/rings/grafts.patch)) | `hub-loss` took 10 to 25% less CPU, but its slow epoch took 43 to 108 ms against 64 to 75, and later ones up to 71 against 10. We infer that a graft leaves most of a tree on one long path, and that a cut of that is often not grafted. |
 
 ## What stands in the way
 
