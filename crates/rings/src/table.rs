@@ -49,7 +49,7 @@ impl<V: Copy> Bucket<V> {
     #[inline(always)]
     fn find(&self, id: u64) -> u32 {
         let bits = (0..WAYS).fold(0, |bits, at| bits | u32::from(self.ids[at] == id) << at);
-        bits & ((1 << self.len) - 1)
+        bits & !(u32::MAX << (self.len % u32::BITS))
     }
 }
 
@@ -57,8 +57,9 @@ impl<V: Copy + Default> Part<V> {
     /// An entry's two buckets. The first is among all but the last [`NEAR`].
     #[inline(always)]
     fn choices(&self, hash: u64) -> [usize; 2] {
-        let first =
-            (((hash >> 32) * self.buckets.len().saturating_sub(NEAR) as u64) >> 32) as usize;
+        // Both factors have 32 bits, so the compiler needs no check for overflow.
+        let firsts = u64::from(self.buckets.len().saturating_sub(NEAR) as u32);
+        let first = (((hash >> 32) * firsts) >> 32) as usize;
         [first, first + 1 + hash as usize / PARTS % NEAR]
     }
 
@@ -140,7 +141,7 @@ impl<V: Copy + Default + PartialEq> Table<V> {
     #[inline(always)]
     fn hash(&self, id: u64) -> (u64, usize) {
         let hash = self.hasher.hash_one(id);
-        (hash, hash as usize & (self.parts.len() - 1))
+        (hash, if self.parts.len() == PARTS { hash as usize % PARTS } else { 0 })
     }
 
     /// Makes room for so many accounts in all.

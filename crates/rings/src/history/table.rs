@@ -72,8 +72,8 @@ fn read(bytes: &[u8], bits: u8, row: usize) -> u64 {
 
 struct Writer {
     column: Column,
-    word: u128,
-    filled: u8,
+    word: u64,
+    filled: u32,
 }
 
 impl Writer {
@@ -86,11 +86,12 @@ impl Writer {
 
     #[inline]
     fn push(&mut self, number: u64) {
-        self.word |= u128::from(number) << self.filled;
-        self.filled += self.column.bits;
+        let filled = self.filled % 64;
+        self.word |= number << filled;
+        self.filled = filled + u32::from(self.column.bits);
         if self.filled >= 64 {
-            self.column.bytes.extend_from_slice(&(self.word as u64).to_le_bytes());
-            (self.word, self.filled) = (self.word >> 64, self.filled - 64);
+            self.column.bytes.extend_from_slice(&self.word.to_le_bytes());
+            (self.word, self.filled) = (number >> 1 >> (63 - filled), self.filled - 64);
         }
     }
 
