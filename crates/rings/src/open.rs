@@ -256,7 +256,7 @@ mod tests {
             let mut run = TestCluster::new(job, 2, 4, 0).unwrap();
             run.set_short_of_memory(is_short);
             for (pairs, delta) in [(2000, 1), (removed, -1), (0, 1)] {
-                let change = |it| Change { from: 2 * it, to: 2 * it + 1, delta };
+                let change = |it: u64| Change { from: 2 * it, to: 2 * it + 1, delta };
                 run.feed(LINKS, &Vec::from_iter((0..pairs).map(change)));
                 run.finish_epoch();
             }

@@ -99,8 +99,8 @@ mod tests {
         let mut run =
             TestCluster::new(move |it: &_| dataflow_within(it, limits), 2, 16, 0).unwrap();
         // The first of every four pairs gains another in each epoch, so it has a label when the later ones come.
-        let pairs = Vec::from_iter((0..1200).map(|it| (2 * it, 2 * it + 1)));
-        let joins = |pair: u64| Vec::from_iter((0..300).map(|it| (8 * it, 8 * it + 2 * pair)));
+        let pairs = Vec::from_iter((0..1200u64).map(|it| (2 * it, 2 * it + 1)));
+        let joins = |pair: u64| Vec::from_iter((0..300u64).map(|it| (8 * it, 8 * it + 2 * pair)));
         let epochs = [pairs, joins(1), joins(2), joins(3), Vec::new()];
         for links in &epochs {
             run.feed(
