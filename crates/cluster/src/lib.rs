@@ -78,6 +78,7 @@ pub use protocol::{
     ArrivingAnswer, Ask, Backpressure, Blocker, Bottleneck, Failure, Lane, MemoryStatus, Message,
     Reply, Resource, Shortage, Timing, WrongBuild, ceiling_of, limit_of, out_of_memory,
 };
+pub use query::{Bearings, QUICK_BYTES, QuickQuestion, Round, Share, ShareReply};
 pub use status::{CheckpointStatus, GenerationStatus, NodeStatus, Status};
 pub use tidewater_ledger as ledger;
 pub use tidewater_ledger::{

@@ -35,6 +35,7 @@ use crate::events::{Answer, Event, Events, Inspection};
 use crate::gateway::{Health, View};
 use crate::metrics::{Metrics, Readings};
 use crate::os::{MemoryGauge, SnapshotWatch, Used, overflowed_generation, thread_cpu_micros};
+use crate::quick_reads::QuickReads;
 use crate::refusal_log::RefusalLog;
 use crate::saturation::Saturation;
 use crate::threads::ThreadPool;
@@ -60,6 +61,7 @@ pub(crate) struct Control {
     pub(crate) urgent: ThreadPool,
     pub(crate) background: ThreadPool,
     pub(crate) reads: ThreadPool,
+    pub(crate) quick_reads: Arc<QuickReads>,
     pub(crate) state: ThreadPool,
     pub(crate) disk: Disk,
     pub(crate) staged: Arc<Staged>,
@@ -270,6 +272,7 @@ impl Control {
         self.trace.follow(self.node.ledger());
         self.transport.note_format(self.node.ledger().state().format());
         self.forget_timings_of_old_news(&mut effects);
+        self.quick_reads.follow(&self.node);
         self.publish(&effects);
         if self.node.ledger().incarnation().is_some() {
             self.build_log.follow(self.node.ledger().state().builds());

@@ -10,7 +10,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::{Condvar, Mutex, RwLock};
-use tidewater_cluster::{ArrivingAnswer, EngineHandle, NodeId};
+use tidewater_cluster::{ArrivingAnswer, EngineHandle, Message, NodeId};
 use tidewater_dataflow::{Engine, Note, Wake, Wire};
 use tidewater_ledger::Hello;
 use tidewater_pool::{Bell, Pool};
@@ -23,6 +23,7 @@ use crate::memory_guard::MemoryGuard;
 use crate::metrics::Traffic;
 use crate::os::Priority;
 use crate::queue_room::QueueRoom;
+use crate::quick_reads::QuickReads;
 use crate::threads;
 use crate::transport::{Inbox, Transport};
 use tidewater_cluster::Lane;
@@ -40,6 +41,7 @@ struct Current {
     handle: RwLock<Option<EngineHandle>>,
     signals: Arc<Signals>,
     queue_room: QueueRoom,
+    quick_reads: Arc<QuickReads>,
     traffic: Traffic,
 }
 
@@ -66,6 +68,7 @@ impl EngineRunner {
         transport: Arc<Transport>,
         events: Events,
         guard: MemoryGuard,
+        quick_reads: Arc<QuickReads>,
     ) -> EngineRunner {
         let guard = Arc::new(guard);
         let gate = guard.clone();
@@ -78,6 +81,7 @@ impl EngineRunner {
             handle: RwLock::default(),
             signals,
             queue_room: QueueRoom::new(queue_bytes),
+            quick_reads,
             traffic: transport.traffic.clone(),
         });
         let flushed = current.clone();
@@ -167,9 +171,12 @@ impl Inbox for Current {
                 self.traffic.dropped(lane);
                 return Ok(());
             };
-            let message = borsh::from_slice(&message)
-                .inspect_err(|_| *self.traffic.undecodable.lock() = Some((from, Instant::now())))?;
-            self.signals.events.send(Event::Message(from, message, room));
+            let note = |_: &_| *self.traffic.undecodable.lock() = Some((from, Instant::now()));
+            let message: Message = borsh::from_slice(&message).inspect_err(note)?;
+            match message.for_round() {
+                Some(letter) => self.quick_reads.receive(from, letter).inspect_err(note)?,
+                None => self.signals.events.send(Event::Message(from, message, room)),
+            }
         } else if let Some(handle) = self.handle()
             && let Some((rank, packet)) = handle.accept(from, message)
         {

@@ -8,6 +8,7 @@ mod limits;
 mod rhythm;
 mod view;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_cluster::{Availability, Failure, Node, NotServing, Reply, Ticket, ledger};
@@ -22,6 +23,7 @@ pub(crate) use self::limits::{Limits, MAX_BODY_BYTES, overloaded};
 pub(crate) use self::view::{Health, View};
 use crate::events::Events;
 use crate::problem::Problem;
+use crate::quick_reads::QuickReads;
 use crate::timings::DOUBT_TIMEOUT;
 
 pub(crate) struct Gateway {
@@ -33,6 +35,7 @@ pub(crate) struct Gateway {
     pub(crate) workers: u32,
     /// The reads for which the job keeps more epochs than are promised.
     pub(crate) longer_history: Vec<Reads>,
+    pub(crate) quick_reads: Option<Arc<QuickReads>>,
     /// When the workers were last asked for their oldest epoch, which was the latest, and the answer if one came.
     pub(crate) oldest_epoch: Mutex<Option<(Instant, Epoch, Option<Epoch>)>>,
 }
@@ -51,6 +54,7 @@ impl Gateway {
             admission: Admission::new(),
             workers,
             longer_history: Vec::new(),
+            quick_reads: None,
             oldest_epoch: Mutex::default(),
         }
     }

@@ -35,6 +35,7 @@ mod metrics;
 mod os;
 mod problem;
 mod queue_room;
+mod quick_reads;
 mod refusal_log;
 pub mod rows;
 pub mod s3;

@@ -30,6 +30,7 @@ use crate::memory_guard::MemoryGuard;
 use crate::metrics::Metrics;
 use crate::os::MemoryGauge;
 use crate::os::Priority;
+use crate::quick_reads::QuickReads;
 use crate::security::{AuditLog, Keyring, Tls, random_bytes};
 use crate::strangers::StrangersRoom;
 use crate::threads::{self, ThreadPool};
@@ -219,14 +220,17 @@ impl Parts {
             .with_recorder(recorder.clone());
         let transport = Arc::new(transport.with_initial_nodes(config.initial_nodes()));
         let guard = MemoryGuard::new(id, memory);
+        let settings = node_settings(&job, &config, options, memory, threads)?;
+        let quick_reads =
+            Arc::new(QuickReads::spawn(id, transport.clone(), settings.quick_answers_at_once));
         let runner = EngineRunner::spawn(
             threads,
             queue_bytes(memory),
             transport.clone(),
             events.clone(),
             guard,
+            quick_reads.clone(),
         );
-        let settings = node_settings(&job, &config, options, memory, threads)?;
         let read_threads = settings.answers_at_once + settings.quick_answers_at_once;
         let restorer = Arc::new(Restorer::new(
             Job::clone(&job),
@@ -245,6 +249,7 @@ impl Parts {
             urgent: ThreadPool::spawn("urgent", threads.min(16) + 2, Priority::Prompt),
             background: ThreadPool::spawn("background", threads, Priority::Background),
             reads: ThreadPool::spawn("reads", read_threads, Priority::Prompt),
+            quick_reads: quick_reads.clone(),
             state: ThreadPool::spawn("state", threads, Priority::Background),
             disk,
             staged,
@@ -285,6 +290,7 @@ impl Parts {
         let clients = runtime("clients", threads.div_ceil(4).clamp(2, 8), &recorder)?;
         let mut gateway = Gateway::new(events.clone(), view.subscribe(), config.workers, memory);
         gateway.longer_history.clone_from(&job.longer_history);
+        gateway.quick_reads = Some(quick_reads);
         let gateway = Arc::new(gateway);
         let stopping = stopping.subscribe();
         let (readiness_turn, trace_turn, batches_in_hand) = Default::default();

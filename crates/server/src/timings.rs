@@ -15,6 +15,11 @@ pub(crate) const STORE_TARGET: Duration = Duration::from_secs(1);
 /// How long a batch waits, unread, to be admitted. Waiting for less than the `Retry-After` of a
 /// refusal is cheaper for both sides than the refusal.
 pub(crate) const ADMISSION_TIMEOUT: Duration = RETRY_AFTER;
+/// How long a round of quick questions may take before they are put to the node, which can try another way. It is
+/// as long as the node waits before it asks again.
+pub(crate) const ROUND_TIMEOUT: Duration = Duration::from_millis(250);
+/// For so long after that, a late node is in no round. So a lasting fault delays few look-ups twice.
+pub(crate) const SHUN_AFTER_LATE_ROUND: Duration = Duration::from_secs(3);
 /// The `Retry-After` of a `429` or a `503`, which cannot be less.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Refusals of input that are closer together than this share their lines in the log.

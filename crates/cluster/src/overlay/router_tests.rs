@@ -100,7 +100,7 @@ impl Network {
             _ if self.cut.contains(&(from.0, to.0)) => Vec::new(),
             _ if urgency == Urgency::Bulk && self.stuck_bulk == Some((from.0, to.0)) => Vec::new(),
             Wire::Direct(content) => vec![(from, content)],
-            Wire::Restore(_) => unreachable!("only a host sends that"),
+            Wire::Restore(_) | Wire::Round(_) => unreachable!("only a host sends that"),
             Wire::Bundle(bundle) => self.overlays[to.index()].receive(from, bundle, self.now),
         };
         self.delivered.extend(messages.iter().map(|(sender, _)| (sender.0, to.0)));

@@ -30,6 +30,8 @@ pub(crate) enum Wire {
     Bundle(Bundle),
     /// Between the hosts of nodes that are restoring a backup, and so have no cluster yet.
     Restore(Bytes),
+    /// Between the hosts of nodes of one build, about a [round](crate::Round) of questions. From format 20 on.
+    Round(Bytes),
 }
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserialize)]
@@ -179,12 +181,22 @@ impl Message {
         if let Wire::Restore(bytes) = &self.0 { Some(bytes) } else { None }
     }
 
+    /// A message for the host of another node, about a [round](crate::Round) of questions.
+    pub fn of_round(bytes: Bytes) -> Message {
+        Message(Wire::Round(bytes))
+    }
+
+    /// The bytes of such a message. A node ignores it.
+    pub fn for_round(&self) -> Option<&Bytes> {
+        if let Wire::Round(bytes) = &self.0 { Some(bytes) } else { None }
+    }
+
     /// About how many bytes it takes, without encoding it.
     pub fn size(&self) -> usize {
         match &self.0 {
             Wire::Direct(content) => content.size(),
             Wire::Bundle(bundle) => bundle.size(),
-            Wire::Restore(bytes) => bytes.len(),
+            Wire::Restore(bytes) | Wire::Round(bytes) => bytes.len(),
         }
     }
 
@@ -194,6 +206,7 @@ impl Message {
             Wire::Direct(content) => content.label(),
             Wire::Bundle(it) => it.envelopes.last().map_or(("receipt", 0), |it| it.content.label()),
             Wire::Restore(_) => ("restore", 0),
+            Wire::Round(_) => ("round of look-ups", 0),
         }
     }
 
@@ -208,7 +221,7 @@ impl Message {
         };
         match &self.0 {
             Wire::Direct(content) => lengths(content),
-            Wire::Restore(_) => Vec::new(),
+            Wire::Restore(_) | Wire::Round(_) => Vec::new(),
             Wire::Bundle(bundle) => {
                 bundle.envelopes.iter().flat_map(|it| lengths(&it.content)).collect()
             }

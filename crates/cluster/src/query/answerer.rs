@@ -13,13 +13,13 @@ use tidewater_dataflow::Scope;
 use tidewater_ledger::NodeId;
 use tidewater_progress::Generation;
 
+use super::bearings::{QUICK_BYTES, QUICK_EPOCHS};
 use crate::context::Context;
 use crate::driver::Work;
 use crate::execution::Runtime;
 use crate::protocol::{Answer, Ask, Body, Notice, NoticeKind, Question, QuestionId};
 
 const MAX_WAITING: usize = 4096;
-const QUICK_BYTES: usize = 1024;
 /// So many questions of one asker and name may be a single reader's, since a feed asks ahead.
 const ONE_READERS: usize = 16;
 /// Work that has taken so many timeouts is thought to have hung, and its asker is left to give up.
@@ -87,7 +87,7 @@ impl Answerer {
             let Ask { name, epoch, question: bytes, .. } = &question.ask;
             let is_quick = name.ends_with(Scope::BY_KEY)
                 && bytes.len() <= QUICK_BYTES
-                && cx.state().unannounced().0.saturating_sub(epoch.0) <= 2;
+                && cx.state().unannounced().0.saturating_sub(epoch.0) <= QUICK_EPOCHS;
             let waiting =
                 Waiting { question, is_quick, came_at: cx.now, repeated_at: cx.now, delay: None };
             self.waiting.insert(key, waiting);

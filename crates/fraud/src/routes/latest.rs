@@ -49,10 +49,10 @@ impl Latest {
     pub async fn read<T, F: Future<Output = Result<T, Problem>>>(
         self: &Arc<Self>,
         workers: &Workers,
-        read: impl Fn(Arc<Shared>) -> F,
+        read: impl Fn(Arc<Shared>) -> F + Sync,
     ) -> Result<T, Problem> {
         if let Ok(_turn) = self.alone.try_acquire() {
-            return read(Shared::new(workers.as_of(None).await?, Ok(()).into())).await;
+            return workers.read(None, |it| read(Shared::new(it, Ok(()).into()))).await;
         }
         let began = Instant::now();
         loop {

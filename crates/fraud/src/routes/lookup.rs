@@ -140,16 +140,20 @@ pub async fn lookup(
         true => asked_in::<Number>(&body, &naming),
         false => asked_in::<String>(&body, &naming),
     }?;
-    let job = when.snapshot(&workers).await?;
-    let accounts = match ends.is_empty() {
-        true => look_up((&job, &job), &naming, &asked).await?,
-        false => Box::pin(look_up_assuming((&workers, &job), &naming, &asked, &ends)).await?,
-    };
     // A client that fills a request, in ids or in bytes, has more to ask of the same epoch.
-    if asked.len() == LARGEST_PAGE || body.len() >= FULL_BODY_BYTES {
-        job.hold();
-    }
-    reply(asked.len(), accounts).await
+    let is_full = asked.len() == LARGEST_PAGE || body.len() >= FULL_BODY_BYTES;
+    let (workers, naming, asked, ends) = (&workers, &naming, &asked, &ends);
+    let read = |job: Snapshot| async move {
+        let accounts = match ends.is_empty() {
+            true => look_up((&job, &job), naming, asked).await?,
+            false => Box::pin(look_up_assuming((workers, &job), naming, asked, ends)).await?,
+        };
+        if is_full {
+            job.hold();
+        }
+        Ok(accounts)
+    };
+    reply(asked.len(), workers.read(when.epoch(), read).await?).await
 }
 
 /// The accounts, and the two ends of each assumed link in turn.

@@ -51,8 +51,12 @@ impl When {
         self.epoch.is_none()
     }
 
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.epoch.map(Epoch)
+    }
+
     pub async fn snapshot(&self, workers: &Workers) -> Result<Snapshot, Problem> {
-        workers.as_of(self.epoch.map(Epoch)).await
+        workers.as_of(self.epoch()).await
     }
 }
 

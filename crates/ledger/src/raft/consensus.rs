@@ -331,11 +331,22 @@ impl Consensus {
         now: Duration,
         out: &mut Outbox,
     ) {
-        if let Some(leader) = &mut self.leading {
-            let index = applied.max(awaited).max(self.finality.inherited(leader.term));
+        if let Some(index) = self.read_index((applied, awaited))
+            && let Some(leader) = &mut self.leading
+        {
             leader.answer_reads((&self.driver, index), &self.membership, &self.config, now, out);
         }
         self.reader.advance(applied, self.leader(now), self.term(), out);
+    }
+
+    fn read_index(&self, (applied, awaited): (u64, u64)) -> Option<u64> {
+        Some(applied.max(awaited).max(self.finality.inherited(self.leading.as_ref()?.term)))
+    }
+
+    /// Whether this node leads, and would have a read wait for no more than it has `applied`.
+    pub fn has_applied_its_read_index(&self, (applied, awaited): (u64, u64)) -> bool {
+        self.driver.commit().term == self.term()
+            && self.read_index((applied, awaited)) == Some(applied)
     }
 
     /// Takes a message, whose sender or relay had `applied` so much of the log.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use futures_util::{Stream, StreamExt, stream};
 use serde::Serialize;
-use tidewater_cluster::{Ask, Failure, Reply};
+use tidewater_cluster::{Ask, Failure, QUICK_BYTES, QuickQuestion, Reply};
 use tidewater_dataflow::{Reads, Router};
 use tidewater_progress::{Epoch, Generation, WorkerId};
 use tokio::time::timeout;
@@ -15,6 +15,7 @@ use utoipa::ToSchema;
 use crate::events::Event;
 use crate::gateway::{Gateway, View, give_way};
 use crate::problem::Problem;
+use crate::quick_reads::NextRound;
 use crate::timings::QUEUE_TIMEOUT;
 
 const ASKS_AHEAD: usize = 16;
@@ -36,6 +37,9 @@ pub struct Snapshot {
     reads: Reads,
     router: Router,
     generation: Arc<OnceLock<Generation>>,
+    /// Whether the epoch is only this node's guess at the latest. Its first answers must then show that it is.
+    is_guess: bool,
+    next_round: NextRound,
 }
 
 /// The epoch that a reply is true of. Flatten it into the reply.
@@ -80,6 +84,27 @@ impl Workers {
     pub async fn as_of(&self, epoch: Option<Epoch>) -> Result<Snapshot, Problem> {
         Snapshot::new(&self.0, epoch, Reads::LookUps).await
     }
+
+    /// Gives `read` the job [as of](Workers::as_of) `epoch`. If that begins by asking about a few keys, it is spared the
+    /// round trip that finds the latest epoch. It may be begun twice.
+    pub async fn read<T, F: Future<Output = Result<T, Problem>>>(
+        &self,
+        epoch: Option<Epoch>,
+        read: impl Fn(Snapshot) -> F,
+    ) -> Result<T, Problem> {
+        let mut guess = if epoch.is_none() { Snapshot::guess(&self.0) } else { None };
+        loop {
+            let snapshot = match guess.take() {
+                Some(guess) => guess,
+                None => Box::pin(self.as_of(epoch)).await?,
+            };
+            let (is_guess, generation) = (snapshot.is_guess, snapshot.generation.clone());
+            let outcome = read(snapshot).await;
+            if !is_guess || generation.get().is_some() {
+                return outcome;
+            }
+        }
+    }
 }
 
 impl Snapshot {
@@ -95,15 +120,31 @@ impl Snapshot {
         let (is_named, epoch) = (epoch.is_some(), epoch.or(latest));
         let epoch = epoch.ok_or_else(|| Problem::not_found("no epoch has been announced yet"))?;
         Problem::check_retained(epoch, oldest)?;
-        let router = Router::new(secret, gateway.workers);
-        Ok(Snapshot {
+        Ok(Snapshot { is_named, reads, ..Snapshot::of(gateway, epoch, secret) })
+    }
+
+    fn guess(gateway: &Arc<Gateway>) -> Option<Snapshot> {
+        gateway.quick_reads.as_ref().filter(|it| it.can_show_the_latest())?;
+        let view = gateway.view.borrow();
+        let snapshot = Snapshot::of(gateway, view.latest()?, view.health.secret?);
+        Some(Snapshot { is_guess: true, ..snapshot })
+    }
+
+    fn of(gateway: &Arc<Gateway>, epoch: Epoch, secret: u64) -> Snapshot {
+        Snapshot {
             gateway: gateway.clone(),
             epoch,
-            is_named,
-            reads,
-            router,
+            is_named: false,
+            reads: Reads::LookUps,
+            router: Router::new(secret, gateway.workers),
             generation: Arc::default(),
-        })
+            is_guess: false,
+            next_round: NextRound::default(),
+        }
+    }
+
+    fn is_unproven(&self) -> bool {
+        self.is_guess && !self.has_replica()
     }
 
     /// The epoch that every answer is about.
@@ -235,6 +276,40 @@ impl Snapshot {
         stream::once(ask(0)).chain(rest)
     }
 
+    /// The answers, if the questions are quick and a round gets them all.
+    pub(super) async fn ask_in_a_round<Q: BorshSerialize, A: BorshDeserialize>(
+        &self,
+        name: &str,
+        questions: &[(WorkerId, Q)],
+    ) -> Result<Option<Vec<A>>, Problem> {
+        let quick = |(worker, question): &(WorkerId, Q)| {
+            let mut bytes = [0; QUICK_BYTES];
+            let mut room = &mut bytes[..];
+            question.serialize(&mut room).ok()?;
+            let length = QUICK_BYTES - room.len();
+            Some(QuickQuestion { worker: *worker, name: name.into(), question: bytes[..length].into() })
+        };
+        let is_look_up = matches!(self.reads, Reads::LookUps) && !questions.is_empty();
+        let reads = self.gateway.quick_reads.as_ref().filter(|_| is_look_up);
+        let Some((reads, questions)) = reads.zip(questions.iter().map(quick).collect()) else {
+            return Ok(None);
+        };
+        let _turn = self.gateway.limits.ask().await?;
+        let (epoch, named) = ((self.epoch, self.is_unproven()), self.generation.get().copied());
+        match reads.ask(&self.next_round, epoch, named, questions).await {
+            Some((generation, answers)) => {
+                self.keep_to(generation)?;
+                answers.iter().map(decode).collect::<Result<_, _>>().map(Some)
+            }
+            None => Ok(None),
+        }
+    }
+
+    fn keep_to(&self, generation: Generation) -> Result<(), Problem> {
+        let is_same = *self.generation.get_or_init(|| generation) == generation;
+        if is_same { Ok(()) } else { Err(Failure::Superseded.into()) }
+    }
+
     async fn ask_one<A: BorshDeserialize>(
         &self,
         worker: WorkerId,
@@ -251,6 +326,9 @@ impl Snapshot {
         name: &str,
         question: Bytes,
     ) -> Result<Vec<Bytes>, Problem> {
+        if self.is_unproven() {
+            return Err(Problem::unavailable("this node may not know the latest epoch; try again"));
+        }
         let _turn = self.gateway.limits.ask().await?;
         let (name, generation) = (name.to_owned(), self.generation.get().copied());
         let ask = Ask { worker, name, epoch: self.epoch, question, generation };
@@ -269,10 +347,7 @@ impl Snapshot {
                 )))
             }
             Err(failure) => Err(failure.into()),
-            Ok(Reply::Answers { generation, answers }) => {
-                let same = *self.generation.get_or_init(|| generation) == generation;
-                if same { Ok(answers) } else { Err(Failure::Superseded.into()) }
-            }
+            Ok(Reply::Answers { generation, answers }) => self.keep_to(generation).map(|()| answers),
             other => unreachable!("a question was answered with {other:?}"),
         }
     }

@@ -183,6 +183,11 @@ impl Transport {
         (0..).map(NodeId).zip(counts).filter(|&(_, counts)| counts != (0, 0))
     }
 
+    /// Whether a message for that peer would leave without waiting for a connection.
+    pub(crate) fn is_up(&self, peer: NodeId) -> bool {
+        self.peers.get(peer.index()).is_some_and(Peer::is_up)
+    }
+
     pub(crate) fn connected_peers(&self) -> u64 {
         self.peers.iter().filter(|peer| peer.is_up()).count() as u64
     }

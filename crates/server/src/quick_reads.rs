@@ -1,0 +1,270 @@
+//! Carries [rounds of quick questions](Bearings) between the threads that ask and those that answer.
+//!
+//! ```text
+//! route ─▶ socket ─▶ peer's transport ─▶ its pool ─▶ socket ─▶ transport ─▶ route, once all have replied
+//! ```
+//!
+//! No control thread is on that way. A round that fails for any reason only says so, and its caller then asks the node,
+//! which knows how to wait, to try again and to go round a broken link.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Poll, Waker};
+use std::time::Instant;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+use parking_lot::{Mutex, RwLock};
+use tidewater_cluster::{
+    Bearings, Lane, Message, Node, NodeId, QuickQuestion, Round, Share, ShareReply,
+};
+use tidewater_progress::{Epoch, Generation};
+
+use crate::os::Priority;
+use crate::security::random_bytes;
+use crate::threads::ThreadPool;
+use crate::timings::{ROUND_TIMEOUT, SHUN_AFTER_LATE_ROUND};
+use crate::transport::Transport;
+
+/// A round's questions take at most so much, and so fit in the transport's most urgent lane.
+const ROUND_BYTES: usize = 32 << 10;
+/// About what a question takes in memory besides its name and its bytes.
+const QUESTION_BYTES: usize = 96;
+/// The shares that wait for a thread take at most so much.
+const WAITING_BYTES: usize = 4 << 20;
+
+type Outcome = Option<(Generation, Vec<Bytes>)>;
+
+/// One node's end of all rounds.
+pub(crate) struct QuickReads {
+    switchboard: Arc<Switchboard>,
+    pool: ThreadPool,
+}
+
+/// It is apart from the pool, whose threads use it, and cannot wait for their own end.
+struct Switchboard {
+    node: NodeId,
+    transport: Arc<Transport>,
+    bearings: RwLock<Bearings>,
+    sent: Mutex<Sent>,
+    waiting_bytes: AtomicUsize,
+}
+
+struct Sent {
+    /// It begins at random, so that a reply to this node's last run is not taken for one to this.
+    next: u64,
+    /// By number, and so oldest first, each with its deadline.
+    rounds: BTreeMap<u64, (Round, Instant, Arc<Gathering>)>,
+    /// The nodes that have been late, and until when they are sent no share.
+    shunned: BTreeMap<NodeId, Instant>,
+}
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Letter {
+    Share(u64, Share),
+    Reply(u64, Option<ShareReply>),
+}
+
+/// The round that one reader's next questions will join. A clone has its own.
+#[derive(Default)]
+pub(crate) struct NextRound(Mutex<Option<Arc<Gathering>>>);
+
+/// A round, as those who have questions in it see it.
+struct Gathering(Mutex<Stage>);
+
+enum Stage {
+    Open { questions: Vec<QuickQuestion>, bytes: usize },
+    Sent(Vec<Waker>),
+    Over(Outcome),
+}
+
+impl QuickReads {
+    pub(crate) fn spawn(node: NodeId, transport: Arc<Transport>, threads: usize) -> QuickReads {
+        let (rounds, shunned, bearings, waiting_bytes) = Default::default();
+        let sent = Mutex::new(Sent { next: u64::from_le_bytes(random_bytes()) / 2, rounds, shunned });
+        QuickReads {
+            switchboard: Arc::new(Switchboard { node, transport, bearings, sent, waiting_bytes }),
+            pool: ThreadPool::spawn("quick-reads", threads, Priority::Prompt),
+        }
+    }
+
+    /// Must come between each of the node's polls and its effects. It also ends the rounds that are late.
+    pub(crate) fn follow(&self, node: &Node) {
+        let Switchboard { bearings, sent, .. } = &*self.switchboard;
+        node.give_bearings(&mut bearings.write());
+        let (mut sent, now) = (sent.lock(), Instant::now());
+        sent.shunned.retain(|_, until| now < *until);
+        while let Some(oldest) = sent.rounds.first_entry().filter(|it| it.get().1 <= now) {
+            let (round, _, gathering) = oldest.remove();
+            sent.shunned.extend(round.awaited().map(|it| (it, now + SHUN_AFTER_LATE_ROUND)));
+            gathering.end(None);
+        }
+    }
+
+    /// Whether a round might show that an epoch is the latest.
+    pub(crate) fn can_show_the_latest(&self) -> bool {
+        self.switchboard.bearings.read().can_show_the_latest()
+    }
+
+    /// Puts `questions` in one round with any others that their reader has at this moment. See [`Bearings::deal`].
+    pub(crate) async fn ask(
+        &self,
+        next: &NextRound,
+        (epoch, as_latest): (Epoch, bool),
+        named: Option<Generation>,
+        questions: Vec<QuickQuestion>,
+    ) -> Outcome {
+        let (gathering, places) = next.join(questions)?;
+        tokio::task::yield_now().await;
+        if let Some(questions) = gathering.close()
+            && self.send(&gathering, (epoch, as_latest), named, questions).is_none()
+        {
+            gathering.end(None);
+        }
+        std::future::poll_fn(|context| gathering.poll(context.waker(), places.clone())).await
+    }
+
+    fn send(
+        &self,
+        gathering: &Arc<Gathering>,
+        epoch: (Epoch, bool),
+        named: Option<Generation>,
+        questions: Vec<QuickQuestion>,
+    ) -> Option<()> {
+        let Switchboard { node, transport, bearings, sent, .. } = &*self.switchboard;
+        let shunned = sent.lock().shunned.clone();
+        let is_linked = |it| !shunned.contains_key(&it) && (it == *node || transport.is_up(it));
+        let (round, mut shares) = bearings.read().deal(epoch, named, questions, is_linked)?;
+        let number = {
+            let mut sent = sent.lock();
+            let number = sent.next;
+            sent.rounds.insert(number, (round, Instant::now() + ROUND_TIMEOUT, gathering.clone()));
+            sent.next += 1;
+            number
+        };
+        shares.sort_by_key(|it| it.0 == *node);
+        for (to, share) in shares {
+            match to == *node {
+                true => self.answer(to, number, share),
+                false => self.switchboard.post(to, &Letter::Share(number, share)),
+            }
+        }
+        Some(())
+    }
+
+    /// Takes a peer's message. It never waits for a worker.
+    pub(crate) fn receive(&self, from: NodeId, letter: &[u8]) -> io::Result<()> {
+        match borsh::from_slice(letter)? {
+            Letter::Share(number, share) => self.answer(from, number, share),
+            Letter::Reply(number, reply) => self.switchboard.hear(from, number, reply),
+        }
+        Ok(())
+    }
+
+    fn answer(&self, asker: NodeId, number: u64, share: Share) {
+        let (switchboard, came_at) = (self.switchboard.clone(), Instant::now());
+        if share.questions().is_empty() {
+            let work = switchboard.bearings.read().accept(asker, share);
+            return switchboard.reply(asker, number, work.and_then(|work| work()));
+        }
+        let bytes = bytes_of(share.questions());
+        if switchboard.waiting_bytes.fetch_add(bytes, Relaxed) > WAITING_BYTES {
+            switchboard.waiting_bytes.fetch_sub(bytes, Relaxed);
+            return switchboard.reply(asker, number, None);
+        }
+        self.pool.add(move || {
+            switchboard.waiting_bytes.fetch_sub(bytes, Relaxed);
+            let work = switchboard.bearings.read().accept(asker, share);
+            let work = work.filter(|_| came_at.elapsed() < ROUND_TIMEOUT);
+            switchboard.reply(asker, number, work.and_then(|work| work()));
+        });
+    }
+}
+
+impl Switchboard {
+    fn reply(&self, asker: NodeId, number: u64, reply: Option<ShareReply>) {
+        match asker == self.node {
+            true => self.hear(asker, number, reply),
+            false => self.post(asker, &Letter::Reply(number, reply)),
+        }
+    }
+
+    fn post(&self, to: NodeId, letter: &Letter) {
+        let message = Message::of_round(borsh::to_vec(letter).expect("it fits in memory").into());
+        self.transport.queue_parts(to, Lane::Control, message.encode(), message.label());
+        self.transport.flush(to);
+    }
+
+    fn hear(&self, from: NodeId, number: u64, reply: Option<ShareReply>) {
+        let mut sent = self.sent.lock();
+        if sent.rounds.get_mut(&number).is_some_and(|it| it.0.hear(from, reply)) {
+            let (round, _, gathering) = sent.rounds.remove(&number).expect("it was just seen");
+            drop(sent);
+            let outcome = self.bearings.read().conclude(round);
+            gathering.end(outcome);
+        }
+    }
+}
+
+impl NextRound {
+    /// Returns the round, and the questions' places in it, unless they are too long for any.
+    fn join(&self, mut more: Vec<QuickQuestion>) -> Option<(Arc<Gathering>, Range<usize>)> {
+        let more_bytes = Some(bytes_of(&more)).filter(|&it| it <= ROUND_BYTES)?;
+        let (mut next, count) = (self.0.lock(), more.len());
+        if let Some(gathering) = &*next
+            && let Stage::Open { questions, bytes } = &mut *gathering.0.lock()
+            && *bytes + more_bytes <= ROUND_BYTES
+        {
+            *bytes += more_bytes;
+            questions.append(&mut more);
+            return Some((gathering.clone(), questions.len() - count..questions.len()));
+        }
+        let stage = Stage::Open { questions: more, bytes: more_bytes };
+        Some((next.insert(Arc::new(Gathering(Mutex::new(stage)))).clone(), 0..count))
+    }
+}
+
+impl Clone for NextRound {
+    fn clone(&self) -> Self {
+        Self::default()
+    }
+}
+
+impl Gathering {
+    /// The first to call this gets the questions, and must send them.
+    fn close(&self) -> Option<Vec<QuickQuestion>> {
+        let mut stage = self.0.lock();
+        let Stage::Open { questions, .. } = &mut *stage else { return None };
+        let questions = std::mem::take(questions);
+        *stage = Stage::Sent(Vec::new());
+        Some(questions)
+    }
+
+    fn end(&self, outcome: Outcome) {
+        let before = std::mem::replace(&mut *self.0.lock(), Stage::Over(outcome));
+        if let Stage::Sent(wakers) = before {
+            wakers.into_iter().for_each(Waker::wake);
+        }
+    }
+
+    fn poll(&self, waker: &Waker, places: Range<usize>) -> Poll<Outcome> {
+        match &mut *self.0.lock() {
+            Stage::Over(it) => Poll::Ready(it.as_ref().map(|it| (it.0, it.1[places].to_vec()))),
+            Stage::Sent(wakers) => {
+                if !wakers.iter().any(|it| it.will_wake(waker)) {
+                    wakers.push(waker.clone());
+                }
+                Poll::Pending
+            }
+            Stage::Open { .. } => unreachable!("a round is closed before it is awaited"),
+        }
+    }
+}
+
+fn bytes_of(questions: &[QuickQuestion]) -> usize {
+    questions.iter().map(|it| QUESTION_BYTES + it.name.len() + it.question.len()).sum()
+}
