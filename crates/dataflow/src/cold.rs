@@ -192,7 +192,19 @@ impl<T: Record> Cold<T> {
     }
 }
 
+impl Cold<Vec<u8>> {
+    /// Like [`Cold::get`], with no copy.
+    pub fn bytes(&self) -> Bytes {
+        self.piece.read().slice(size_of::<u32>()..)
+    }
+}
+
 impl<T> Cold<T> {
+    /// A number that only its clones share, for as long as it lives. No output may depend on it.
+    pub fn identity(&self) -> usize {
+        Arc::as_ptr(&self.piece).addr()
+    }
+
     /// What it takes, now and in a checkpoint.
     pub fn footprint(&self) -> Footprint {
         let (saved, is_resident) =

@@ -64,7 +64,21 @@ pub struct FoundText(Source);
 
 enum Source {
     Whole(Box<str>),
-    Page(Cold<Vec<u8>>, Key, SecretHasher, Cache),
+    Page(InPage),
+}
+
+struct InPage {
+    page: Cold<Vec<u8>>,
+    key: Key,
+    checker: SecretHasher,
+    cache: Cache,
+}
+
+/// Whether texts are likely to be read again.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Again {
+    Soon,
+    Never,
 }
 
 impl SavedTexts {
@@ -134,7 +148,7 @@ impl Texts<'_> {
             return FoundText::from(search(&open.bytes, key, checker));
         }
         let page = pages.lock().get(&page).expect("a page is kept while it is wanted").clone();
-        FoundText(Source::Page(page, key, *checker, cache.clone()))
+        FoundText(Source::Page(InPage { page, key, checker: *checker, cache: cache.clone() }))
     }
 
     /// What a wanted text takes in the pages, on average.
@@ -190,20 +204,55 @@ impl Texts<'_> {
 impl FoundText {
     /// It may wait for the disk.
     pub fn read(self) -> Box<str> {
-        let (page, key, checker, cache) = match self.0 {
-            Source::Whole(text) => return text,
-            Source::Page(page, key, checker, cache) => (page, key, checker, cache),
+        Self::read_all(vec![Some(self)], Again::Soon).remove(0).expect("it was found")
+    }
+
+    /// The same for many. It reads each page once.
+    pub fn read_all(found: Vec<Option<FoundText>>, again: Again) -> Vec<Option<Box<str>>> {
+        let mut unread = Vec::new();
+        let at_hand = |(place, found): (usize, Option<FoundText>)| match found?.0 {
+            Source::Whole(text) => Some(text),
+            Source::Page(it) => {
+                let cached = (again == Again::Soon).then(|| it.cached()).flatten();
+                unread.extend(cached.is_none().then_some((place, it)));
+                cached
+            }
         };
-        let lock = || cache.lock().expect("nothing panics there");
-        if let Some(text) = lock().get(&key) {
-            return text.clone();
+        let mut texts = Vec::from_iter(found.into_iter().enumerate().map(at_hand));
+        unread.sort_unstable_by_key(|it| (it.1.page.identity(), it.1.key.0));
+        for wanted in unread.chunk_by(|a, b| a.1.page.identity() == b.1.page.identity()) {
+            let (page, mut left) = (wanted[0].1.page.bytes(), wanted.len());
+            let sieve = wanted.iter().fold(0u64, |sieve, it| sieve | 1 << (it.1.key.0 % 64));
+            for (code, text) in entries(&page).filter(|it| sieve >> (it.0 % 64) & 1 == 1) {
+                let first = wanted.partition_point(|it| it.1.key.0 < code);
+                for (place, it) in wanted[first..].iter().take_while(|it| it.1.key.0 == code) {
+                    let text = as_text(text);
+                    if texts[*place].is_none() && it.checker.stable_hash(text) == it.key.1 {
+                        (texts[*place], left) = (Some(text.into()), left - 1);
+                        (again == Again::Soon).then(|| it.cache(text));
+                    }
+                }
+                if left == 0 {
+                    break;
+                }
+            }
+            assert_eq!(left, 0, "a text is in its page");
         }
-        let (text, mut cache) = (Box::<str>::from(search(&page.get(), key, &checker)), lock());
+        texts
+    }
+}
+
+impl InPage {
+    fn cached(&self) -> Option<Box<str>> {
+        self.cache.lock().expect("nothing panics there").get(&self.key).cloned()
+    }
+
+    fn cache(&self, text: &str) {
+        let mut cache = self.cache.lock().expect("nothing panics there");
         if cache.len() == MOST_CACHED {
             cache.clear();
         }
-        cache.insert(key, text.clone());
-        text
+        cache.insert(self.key, text.into());
     }
 }
 

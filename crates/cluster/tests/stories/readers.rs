@@ -1,5 +1,7 @@
 //! Readers get a bounded share of each node, and those who wait are answered.
 
+mod rounds;
+
 use std::sync::Arc;
 use std::time::Duration;
 

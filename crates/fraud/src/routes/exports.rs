@@ -1,6 +1,7 @@
 //! The feed and the whole outputs, with accounts as the cluster's rows name them.
 
 use std::io::Write;
+use std::sync::{Arc, Mutex};
 
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tidewater::{ExportValue, Job, Problem, Snapshot, Timestamp};
@@ -10,7 +11,7 @@ use super::stride::Stride;
 use crate::code::LONGEST_ID;
 use crate::inputs::{FLAGS, HUB_LIMITS, IGNORED, SIGHTINGS};
 use crate::keyed::{KEYED_LINKS, KeyedLink, Op};
-use crate::names::texts_of;
+use crate::names::many_texts_of;
 use crate::reads::{
     all_flagged, all_horizons, all_ignored, all_keyed, all_limits, all_links, all_sightings,
 };
@@ -18,6 +19,9 @@ use crate::reads::{
 /// Horizons are apart from the other keyed rows, since they must be loaded after those.
 const KEYED_HORIZONS: &str = "keyed_horizons";
 const KEYED_COLUMNS: [&str; 7] = ["source", "key", "version", "op", "from", "to", "until"];
+
+/// The workers name one step's rows while this node takes in another's.
+const STEPS_AHEAD: usize = 2;
 
 /// A version is text, since Arrow has no whole number so wide.
 type KeyedRow<A> =
@@ -62,8 +66,7 @@ impl Exported for String {
     }
 
     async fn of(job: &Snapshot, codes: Vec<u64>) -> Result<Vec<String>, Problem> {
-        let texts = texts_of(job, &codes).await?.into_iter();
-        Ok(texts.map(|text| text.expect("every account has an id").into()).collect())
+        many_texts_of(job, &codes).await
     }
 
     fn write_csv(&self, csv: &mut Vec<u8>) {
@@ -180,23 +183,33 @@ fn named<A: Exported, R: Send + Sync, T, const N: usize>(
     codes: fn(&R) -> [u64; N],
     makes: fn(R, [A; N]) -> T,
 ) -> impl Stream<Item = Result<Vec<T>, Problem>> {
-    let start = (Box::pin(parts), Vec::new().into_iter(), Stride::default());
-    stream::try_unfold(start, move |(mut parts, mut left, mut stride)| {
-        let job = job.clone();
-        async move {
-            if left.len() == 0 {
-                let Some(part) = parts.try_next().await? else { return Ok(None) };
-                left = part.into_iter();
+    // The more ids a step has, the more of them share a page of texts, and so a read of the disk.
+    let stride = Arc::new(Mutex::new(Stride::of(job.step_bytes())));
+    let start = (Box::pin(parts.fuse()), Vec::new().into_iter(), stride.clone());
+    let steps = stream::try_unfold(start, |(mut parts, mut left, stride)| async move {
+        let most = stride.lock().expect("nothing panics there").ids() / N;
+        let mut rows = Vec::from_iter(left.by_ref().take(most));
+        while rows.len() < most {
+            let Some(part) = parts.try_next().await? else { break };
+            if !A::IS_TEXT || part.is_empty() && rows.is_empty() {
+                return Ok::<_, Problem>(Some((part, (parts, left, stride))));
             }
-            let count = if A::IS_TEXT { stride.ids() / N } else { usize::MAX };
-            let rows = Vec::from_iter(left.by_ref().take(count));
+            left = part.into_iter();
+            rows.extend(left.by_ref().take(most - rows.len()));
+        }
+        Ok((!rows.is_empty()).then_some((rows, (parts, left, stride))))
+    });
+    let name = move |rows: Vec<R>| {
+        let (job, stride) = (job.clone(), stride.clone());
+        async move {
             let all = Vec::from_iter(rows.iter().flat_map(codes));
             let ids = A::of(&job, all).await?;
-            stride.note(ids.iter().map(A::text_bytes).max());
+            stride.lock().expect("nothing panics there").note(ids.iter().map(A::text_bytes).max());
             let mut ids = ids.into_iter();
             let mut next = |_| ids.next().expect("each code has an id");
             let rows = rows.into_iter().map(|row| makes(row, std::array::from_fn(&mut next)));
-            Ok(Some((rows.collect(), (parts, left, stride))))
+            Ok(rows.collect())
         }
-    })
+    };
+    steps.map_ok(name).try_buffered(if A::IS_TEXT { STEPS_AHEAD } else { 1 })
 }

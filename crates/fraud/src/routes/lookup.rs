@@ -11,12 +11,12 @@ use futures_util::try_join;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tidewater::rows::Vouched;
-use tidewater::{AsOf, Path, Problem, Query, Snapshot, Workers};
+use tidewater::{Path, Problem, Query, Snapshot, Workers};
 use tidewater_rings::rings_of;
 use utoipa::ToSchema;
 
+use super::batcher::Batcher;
 use super::ids::{Asked, Id, Naming, Number, Spelling};
-use super::latest::{Latest, Shared};
 use super::replies::{Described, Heading, Ring};
 use super::requests::{InQuery, LARGEST_PAGE, MOST_LINKS, ROW_BYTES, When, json_in, reply};
 use crate::assuming::assuming;
@@ -30,6 +30,12 @@ const MOST_ASSUMED: usize = 100;
 const FEW_LINKS: usize = 4096;
 /// About what a link takes while it is searched.
 const LINK_BYTES: usize = 64;
+
+/// Look-ups of up to so many accounts share their reads.
+const FEW_ACCOUNTS: usize = 16;
+
+/// The small look-ups that wait for a read of the latest epoch.
+pub type Latest = Batcher<Vec<Asked>, (Heading, Vec<AccountInRing>)>;
 
 /// An account's ring.
 #[derive(Serialize, ToSchema)]
@@ -71,7 +77,7 @@ struct Accounts {
 }
 
 #[derive(Serialize, ToSchema)]
-struct AccountInRing {
+pub struct AccountInRing {
     account: Id,
     #[serde(flatten)]
     ring: Ring,
@@ -100,16 +106,9 @@ pub async fn account(
     Query(when): Query<When>,
 ) -> Result<Json<Account>, Problem> {
     let id = in_query.or(id)?;
-    let (asked, naming) = (&[(naming.check("id", &id)?, id)], &naming);
-    // A named epoch may have to be waited for, which must not hold up other requests.
-    let Accounts { heading, mut accounts, .. } = if when.is_latest() {
-        let read =
-            |job: Arc<Shared>| async move { look_up((&*job, &job.snapshot), naming, asked).await };
-        latest.read(&workers, read).await?
-    } else {
-        let job = when.snapshot(&workers).await?;
-        Box::pin(look_up((&job, &job), naming, asked)).await?
-    };
+    let asked = vec![(naming.check("id", &id)?, id)];
+    let Accounts { heading, mut accounts, .. } =
+        look_up_few((workers, latest), naming, when, asked).await?;
     let AccountInRing { ring, muted, .. } = accounts.remove(0);
     Ok(Json(Account { heading, ring, muted }))
 }
@@ -128,6 +127,7 @@ pub async fn account(
 pub async fn lookup(
     State(workers): State<Workers>,
     Extension(naming): Extension<Naming>,
+    Extension(latest): Extension<Arc<Latest>>,
     Query(when): Query<When>,
     body: Bytes,
 ) -> Result<Response, Problem> {
@@ -142,10 +142,13 @@ pub async fn lookup(
     }?;
     // A client that fills a request, in ids or in bytes, has more to ask of the same epoch.
     let is_full = asked.len() == LARGEST_PAGE || body.len() >= FULL_BODY_BYTES;
+    if asked.len() <= FEW_ACCOUNTS && ends.is_empty() && !is_full {
+        return reply(asked.len(), look_up_few((workers, latest), naming, when, asked).await?).await;
+    }
     let (workers, naming, asked, ends) = (&workers, &naming, &asked, &ends);
     let read = |job: Snapshot| async move {
         let accounts = match ends.is_empty() {
-            true => look_up((&job, &job), naming, asked).await?,
+            true => Box::pin(look_up(&job, naming, asked)).await?,
             false => Box::pin(look_up_assuming((workers, &job), naming, asked, ends)).await?,
         };
         if is_full {
@@ -154,6 +157,30 @@ pub async fn lookup(
         Ok(accounts)
     };
     reply(asked.len(), workers.read(when.epoch(), read).await?).await
+}
+
+async fn look_up_few(
+    (workers, latest): (Workers, Arc<Latest>),
+    naming: Naming,
+    when: When,
+    asked: Vec<Asked>,
+) -> Result<Accounts, Problem> {
+    let epoch = when.epoch();
+    let read = move |lists: Vec<Vec<Asked>>| async move {
+        let lengths = Vec::from_iter(lists.iter().map(Vec::len));
+        let (naming, all) = (&naming, &Vec::from_iter(lists.into_iter().flatten()));
+        let found = workers.read(epoch, |job| async move { look_up(&job, naming, all).await });
+        let Accounts { heading, accounts, .. } = found.await?;
+        let mut accounts = accounts.into_iter();
+        let own = |length| (heading.clone(), accounts.by_ref().take(length).collect());
+        Ok(Vec::from_iter(lengths.into_iter().map(own)))
+    };
+    // A named epoch may have to be waited for, which must not hold up other requests.
+    let (heading, accounts) = match epoch {
+        Some(_) => Box::pin(read(vec![asked])).await?.remove(0),
+        None => latest.ask(asked, read).await?,
+    };
+    Ok(Accounts { heading, hypothetical: false, accounts })
 }
 
 /// The accounts, and the two ends of each assumed link in turn.
@@ -188,7 +215,7 @@ fn asked_in<I: Spelling + DeserializeOwned>(
 }
 
 async fn look_up(
-    (job, snapshot): (&impl AsOf<Error = Problem>, &Snapshot),
+    job: &Snapshot,
     naming: &Naming,
     asked: &[Asked],
 ) -> Result<Accounts, Problem> {
@@ -212,7 +239,7 @@ async fn look_up(
         AccountInRing { account: rings.names.of(code), ring, muted }
     };
     let accounts = codes.into_iter().enumerate().map(in_ring).collect();
-    Ok(Accounts { heading: Heading::new(snapshot, naming).await?, hypothetical: false, accounts })
+    Ok(Accounts { heading: Heading::new(job, naming).await?, hypothetical: false, accounts })
 }
 
 async fn look_up_assuming(

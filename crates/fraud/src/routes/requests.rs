@@ -47,10 +47,6 @@ pub struct Page<const N: usize> {
 }
 
 impl When {
-    pub fn is_latest(&self) -> bool {
-        self.epoch.is_none()
-    }
-
     pub fn epoch(&self) -> Option<Epoch> {
         self.epoch.map(Epoch)
     }

@@ -1,14 +1,16 @@
 //! The members of a ring. A small ring's are found by a search over its links, and a large one's by a scan.
 
 use std::collections::BTreeSet;
+use std::sync::Mutex;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_dataflow::{AsOf, Scope};
+use tidewater_dataflow::{AsOf, Reads, Scope};
 
 use super::keys::Keys;
 use super::past::{Past, SCATTERED, Sources};
 use super::past_links::EndFilter;
 use super::questions::{homes_of, links_from};
+use super::read_ahead::ReadAhead;
 use super::smallest::smallest;
 use crate::ids::worker;
 use crate::look_up::Ring;
@@ -37,8 +39,11 @@ struct Wanted {
 type Reached = Vec<(u64, bool)>;
 
 pub(super) fn register(sources: &Sources, scope: &Scope) {
-    sources.answer(scope, SCAN, scan);
     sources.answer(scope, SEARCH, search);
+    let (sources, ahead) = (sources.clone(), Mutex::default());
+    scope.answer(SCAN, move |epoch, wanted| {
+        Some((page(&mut sources.as_of(epoch, Reads::LookUps), &ahead, wanted)?, ()))
+    });
 }
 
 /// Up to `limit` of a ring's links that come `after` one, each once, as `(from, to, sum)` in ascending
@@ -116,8 +121,25 @@ fn search(past: &mut Past, (accounts, size): (Vec<u64>, u64)) -> Option<Reached>
     Some(members.map(|(slot, it)| (it.id, it.is_split() || level.find(slot).is_some())).collect())
 }
 
-fn scan(past: &mut Past, Wanted { ring, after, count }: Wanted) -> Option<(Vec<u64>, ())> {
-    let mut found = Smallest::new(count as usize);
+/// Many readers want only the first page, so nothing is read ahead of that.
+fn page(past: &mut Past, ahead: &Mutex<ReadAhead>, wanted: Wanted) -> Option<Vec<u64>> {
+    let (ring, count) = (wanted.ring, wanted.count as usize);
+    let Some(after) = wanted.after else { return scan(past, ring, None, count) };
+    let (subject, ahead) = ((past.epoch, ring), || ahead.lock().expect("nothing panics there"));
+    let known = ahead().page(subject, after, count);
+    if known.is_some() {
+        return past.present().and(known);
+    }
+    let more = ReadAhead::worth_finding(count);
+    let mut found = scan(past, ring, Some(after), more)?;
+    ahead().keep(subject, (after, more), &found);
+    found.truncate(count);
+    Some(found)
+}
+
+/// The smallest `count` members above `after`.
+fn scan(past: &mut Past, ring: u64, after: Option<u64>, count: usize) -> Option<Vec<u64>> {
+    let mut found = Smallest::new(count);
     for slots in past.pages()? {
         let mut members = past.members(&Keys::All(slots))?;
         past.spend(SCATTERED * members.len());
@@ -128,5 +150,5 @@ fn scan(past: &mut Past, Wanted { ring, after, count }: Wanted) -> Option<(Vec<u
         let members = members.iter().zip(rings).filter(|it| it.1.is_some_and(|it| it.id == ring));
         found.extend(members.map(|it| it.0.id));
     }
-    Some((found.sorted(), ()))
+    Some(found.sorted())
 }

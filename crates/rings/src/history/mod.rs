@@ -29,6 +29,7 @@ pub mod past_links;
 mod past_rings;
 pub mod paths;
 pub mod questions;
+mod read_ahead;
 mod sealed;
 mod sealing;
 pub mod smallest;

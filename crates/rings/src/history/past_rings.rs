@@ -2,6 +2,12 @@
 //!
 //! Most chains have not changed since, and are followed in the present. The rest are taken back through the journals.
 
+use std::ops::Range;
+
+use fixedbitset::FixedBitSet;
+
+use super::journal::Journal;
+use crate::forest::Tier;
 use super::facts::{Kind, Next, Node};
 use super::keys::{Keys, in_order, prefetch_bit};
 use super::past::{Past, SCATTERED, STEP};
@@ -25,14 +31,46 @@ impl Past<'_> {
             push_if(&mut chains, tree != 0, (count, Node::new(Kind::Tree, tree)));
             count += 1;
         }
-        let mut rings = vec![None; count as usize];
-        self.present()?;
-        let unlisted = self.later[self.changed.0..].iter().flat_map(|it| &it.facts);
-        if LISTED_A_CHAIN * chains.len() > unlisted.map(|it| it.node_count()).sum() {
+        self.ends(chains, count as usize)
+    }
+
+    /// By place, the ring at the end of each chain.
+    fn ends(&mut self, mut chains: Vec<Chain>, places: usize) -> Option<Vec<Option<Ring>>> {
+        let mut rings = vec![None; places];
+        if self.pays_to_list_changes(chains.len())? {
             chains = self.follow_unchanged(&chains, &mut rings)?;
         }
         self.follow(&chains, &mut rings)?;
         Some(rings)
+    }
+
+    /// Shows `each` the ring of every tree in use among some that follow each other, in no order. Most trees are whole
+    /// rings and have not changed, so those are read in place.
+    pub fn each_ring(&mut self, trees: Range<u32>, mut each: impl FnMut(Ring)) -> Option<()> {
+        let mut others = Vec::new();
+        for first in trees.clone().step_by(STEP) {
+            let some = first..trees.end.min(first.saturating_add(STEP as u32));
+            let (shard, open, changed) = self.present_and_changed()?;
+            for tree in some.clone() {
+                let node = Node::new(Kind::Tree, tree);
+                match Next::of_tree(shard.forest.tree(Tier::Lower, tree), shard.tags()) {
+                    _ if has_changed(node, open, changed) => others.push(node),
+                    Next::Nothing => {}
+                    Next::Node(next) => others.push(next),
+                    Next::Ring(ring) => each(ring),
+                }
+            }
+            self.spend(some.len());
+        }
+        let places = others.len();
+        self.ends((0..).zip(others).collect(), places)?.into_iter().flatten().for_each(each);
+        Some(())
+    }
+
+    fn pays_to_list_changes(&mut self, chains: usize) -> Option<bool> {
+        self.present()?;
+        let unlisted = self.later[self.changed.0..].iter().flat_map(|it| &it.facts);
+        Some(LISTED_A_CHAIN * chains > unlisted.map(|it| it.node_count()).sum())
     }
 
     /// Writes the ring of each chain that has not changed. Returns the others, each at its first node that has.
@@ -52,9 +90,7 @@ impl Past<'_> {
                     open.inspect(|it| it.prefetch_node(node));
                 }
                 unfinished.retain_mut(|(place, node)| {
-                    if changed.contains(node.0 as usize)
-                        || open.is_some_and(|it| it.has_node(*node))
-                    {
+                    if has_changed(*node, open, changed) {
                         others.push((*place, *node));
                         return false;
                     }
@@ -104,4 +140,10 @@ impl Past<'_> {
         }
         Some(())
     }
+}
+
+/// Whether the open journal has an entry for a node, or any of the later ones, whose nodes are `changed`.
+#[inline]
+fn has_changed(node: Node, open: Option<&Journal>, changed: &FixedBitSet) -> bool {
+    changed.contains(node.0 as usize) || open.is_some_and(|it| it.has_node(node))
 }

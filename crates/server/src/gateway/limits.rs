@@ -29,6 +29,8 @@ const REPLY_BYTES: Share = Share { one_in: 16, within: 32 << 20..=512 << 20 };
 const BUFFER_BYTES: Share = Share { one_in: 32, within: 32 << 20..=1 << 30 };
 const CONNECTION_BYTES: Share = Share { one_in: 4, within: 32 << 20..=320 << 20 };
 const SHORT_REPLY_BYTES: Share = Share { one_in: 64, within: 8 << 20..=128 << 20 };
+/// A long reply holds about four steps, so all of them together take a 32nd of a large budget.
+const STEP_BYTES: Share = Share { one_in: 1024, within: 2 << 20..=16 << 20 };
 /// Gathering a feed, or reading the largest body's rows, can take a few hundred MiB.
 const FEEDS: Share = Share { one_in: 1 << 30, within: 2..=8 };
 const CHECKS: Share = Share { one_in: 1 << 30, within: 1..=PARSERS };
@@ -58,6 +60,8 @@ impl Share {
 pub(crate) struct Limits {
     /// What the connections that have shown a token may take.
     pub(crate) connection_bytes: usize,
+    /// What one step of a long reply may take.
+    pub(crate) step_bytes: usize,
     /// No long read begins while the process is as large as this.
     ceiling: u64,
     upload_bytes: Capacity,
@@ -81,6 +85,7 @@ impl Limits {
     pub(crate) fn within(budget: u64) -> Limits {
         Limits {
             connection_bytes: CONNECTION_BYTES.of(budget),
+            step_bytes: STEP_BYTES.of(budget),
             ceiling: ceiling_of(budget),
             upload_bytes: Capacity::new(UPLOAD_BYTES.of(budget), EVICTION_GRACE),
             question_bytes: Capacity::new(QUESTION_BYTES.of(budget), EVICTION_GRACE),

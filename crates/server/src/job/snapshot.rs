@@ -225,6 +225,11 @@ impl Snapshot {
         self.generation.get().is_some()
     }
 
+    /// About how much memory one part of an export or a feed may take on this node.
+    pub fn step_bytes(&self) -> usize {
+        self.gateway.limits.step_bytes
+    }
+
     /// How many workers the job has.
     pub fn workers(&self) -> u32 {
         self.gateway.workers

@@ -1,0 +1,87 @@
+//! The members that one worker's scans have found beyond their pages, so that one scan serves many.
+//!
+//! What a ring had as of an epoch never changes, so nothing here is ever out of date. It is not saved.
+
+use std::collections::VecDeque;
+
+use tidewater_dataflow::Epoch;
+
+/// For so many readers at a time.
+const LISTS: usize = 4;
+/// A scan finds so many pages' worth, up to a number that bounds the memory: 1 MiB for all the lists.
+const PAGES: usize = 64;
+const MOST: usize = if cfg!(debug_assertions) { 40 } else { 1 << 15 };
+
+/// The one that was used last is first.
+#[derive(Default)]
+pub struct ReadAhead(VecDeque<List>);
+
+/// A ring as of an epoch.
+pub type Subject = (Epoch, u64);
+
+struct List {
+    subject: Subject,
+    /// In order, every member above this one, up to the last that it has.
+    after: u64,
+    members: Vec<u64>,
+    /// Whether the worker has no later one.
+    is_whole: bool,
+}
+
+impl ReadAhead {
+    /// How many members to scan for, when a later page than the first wants `count`.
+    pub fn worth_finding(count: usize) -> usize {
+        count.saturating_mul(PAGES).min(MOST).max(count)
+    }
+
+    /// The first `count` members above `after`, if they are known.
+    pub fn page(&mut self, subject: Subject, after: u64, count: usize) -> Option<Vec<u64>> {
+        let (place, page) = self.0.iter().enumerate().find_map(|(place, list)| {
+            let rest = &list.members[list.members.partition_point(|&it| it <= after)..];
+            let page = rest.get(..count).or(list.is_whole.then_some(rest))?;
+            (list.subject == subject && list.after <= after).then(|| (place, page.to_vec()))
+        })?;
+        self.0.make_contiguous()[..=place].rotate_right(1);
+        Some(page)
+    }
+
+    /// Takes what a scan has `found` that looked for the first `count` members above `after`.
+    pub fn keep(&mut self, subject: Subject, (after, count): (u64, usize), found: &[u64]) {
+        if found.len() <= MOST {
+            self.0.truncate(LISTS - 1);
+            let (members, is_whole) = (found.to_vec(), found.len() < count);
+            self.0.push_front(List { subject, after, members, is_whole });
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Readers of several rings and epochs go forwards, and now and then jump.
+    #[test]
+    fn pages_are_those_of_a_scan_and_most_need_none() {
+        let scan = |(epoch, ring): Subject, after: u64, count| {
+            let members = (after + 1..300).filter(|it| (it + epoch.0) % (ring + 2) == 0);
+            Vec::from_iter(members.take(count))
+        };
+        let (mut random, mut ahead) = (fastrand::Rng::with_seed(1), ReadAhead::default());
+        let (mut places, mut scans) = ([0; LISTS], 0);
+        for _ in 0..5000 {
+            let (reader, count) = (random.usize(..LISTS), random.usize(1..4));
+            let (subject, after) = ((Epoch(reader as u64 % 2), reader as u64 / 2), places[reader]);
+            let page = ahead.page(subject, after, count).unwrap_or_else(|| {
+                let wanted = ReadAhead::worth_finding(count);
+                ahead.keep(subject, (after, wanted), &scan(subject, after, wanted));
+                scans += 1;
+                scan(subject, after, count)
+            });
+            assert_eq!(page, scan(subject, after, count));
+            assert!(ahead.0.len() <= LISTS && ahead.0.iter().all(|it| it.members.len() <= MOST));
+            let next = page.last().copied().filter(|_| random.u8(..100) > 0);
+            places[reader] = next.unwrap_or_else(|| random.u64(..300));
+        }
+        assert!(scans < 1000, "{scans}");
+    }
+}
