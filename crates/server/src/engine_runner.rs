@@ -171,10 +171,10 @@ impl Inbox for Current {
                 self.traffic.dropped(lane);
                 return Ok(());
             };
-            let note = |_: &_| *self.traffic.undecodable.lock() = Some((from, Instant::now()));
-            let message: Message = borsh::from_slice(&message).inspect_err(note)?;
+            let message: Message = borsh::from_slice(&message)
+                .inspect_err(|_| *self.traffic.undecodable.lock() = Some((from, Instant::now())))?;
             match message.for_round() {
-                Some(letter) => self.quick_reads.receive(from, letter).inspect_err(note)?,
+                Some(letter) => self.quick_reads.receive(from, letter),
                 None => self.signals.events.send(Event::Message(from, message, room)),
             }
         } else if let Some(handle) = self.handle()

@@ -8,7 +8,6 @@
 //! which knows how to wait, to try again and to go round a broken link.
 
 use std::collections::BTreeMap;
-use std::io;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -85,7 +84,8 @@ enum Stage {
 impl QuickReads {
     pub(crate) fn spawn(node: NodeId, transport: Arc<Transport>, threads: usize) -> QuickReads {
         let (rounds, shunned, bearings, waiting_bytes) = Default::default();
-        let sent = Mutex::new(Sent { next: u64::from_le_bytes(random_bytes()) / 2, rounds, shunned });
+        let sent =
+            Mutex::new(Sent { next: u64::from_le_bytes(random_bytes()) / 2, rounds, shunned });
         QuickReads {
             switchboard: Arc::new(Switchboard { node, transport, bearings, sent, waiting_bytes }),
             pool: ThreadPool::spawn("quick-reads", threads, Priority::Prompt),
@@ -157,12 +157,13 @@ impl QuickReads {
     }
 
     /// Takes a peer's message. It never waits for a worker.
-    pub(crate) fn receive(&self, from: NodeId, letter: &[u8]) -> io::Result<()> {
-        match borsh::from_slice(letter)? {
-            Letter::Share(number, share) => self.answer(from, number, share),
-            Letter::Reply(number, reply) => self.switchboard.hear(from, number, reply),
+    pub(crate) fn receive(&self, from: NodeId, letter: &[u8]) {
+        match borsh::from_slice(letter) {
+            Ok(Letter::Share(number, share)) => self.answer(from, number, share),
+            Ok(Letter::Reply(number, reply)) => self.switchboard.hear(from, number, reply),
+            // The peer runs another build, and has yet to hear of the upgrade.
+            Err(_) => {}
         }
-        Ok(())
     }
 
     fn answer(&self, asker: NodeId, number: u64, share: Share) {

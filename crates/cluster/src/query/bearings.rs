@@ -129,8 +129,7 @@ impl Bearings {
         let run_of = |node, incarnation: Option<_>| {
             Some(Run { node, nonce: state.nonce_of(Member { node, incarnation: incarnation? })? })
         };
-        let has_one_build =
-            builds.rollout.is_none() && !builds.is_on_trial() && !cx.stands_aside();
+        let has_one_build = builds.rollout.is_none() && !builds.is_on_trial() && !cx.stands_aside();
         let takes_part = is_serving && has_one_build && state.format() >= ROUNDS_FORMAT;
         self.us = run_of(cx.node(), cx.ledger.incarnation()).filter(|_| takes_part);
         let Some(us) = self.us else { return *self = Bearings::default() };
@@ -163,7 +162,10 @@ impl Bearings {
     }
 
     fn follow_replicas(&mut self, cx: &Context, announcer: &Announcer) {
-        if !cx.generations().map(|it| it.generation).eq(self.replicas.iter().map(|it| it.generation))
+        if !cx
+            .generations()
+            .map(|it| it.generation)
+            .eq(self.replicas.iter().map(|it| it.generation))
         {
             self.replicas = cx.generations().map(|it| Replica::of(cx, it)).collect();
         }
@@ -194,7 +196,8 @@ impl Bearings {
         let replica = (self.replicas.iter())
             .filter(|it| named.is_none_or(|named| named == it.generation))
             .max_by_key(|it| {
-                let is_near = questions.iter().all(|one| holder(it, one).is_some_and(|it| is_near(&it)));
+                let is_near =
+                    questions.iter().all(|one| holder(it, one).is_some_and(|it| is_near(&it)));
                 (it.unfinished > epoch, is_near, it.unfinished, it.is_ours)
             })?;
         let (generation, answers) = (replica.generation, vec![Bytes::new(); questions.len()]);
@@ -243,7 +246,8 @@ impl Bearings {
         let engine = match &self.member {
             _ if questions.is_empty() => None,
             Some((handle, end))
-                if handle.generation == generation && (self.epochs.start..*end).contains(&epoch) =>
+                if handle.generation == generation
+                    && (self.epochs.start..*end).contains(&epoch) =>
             {
                 Some(handle.engine.clone())
             }
@@ -273,7 +277,8 @@ impl Bearings {
             let version = self.membership.as_ref()?.version();
             let covers = |it: &&Word| it.untold.is_some_and(|untold| untold <= epoch.next());
             let term = words.iter().map(|it| &it.1).find(covers)?.term;
-            let agreeing = words.iter().filter(|it| (it.1.term, it.1.membership) == (term, version));
+            let agreeing =
+                words.iter().filter(|it| (it.1.term, it.1.membership) == (term, version));
             let has_leader = agreeing.clone().any(|it| covers(&&it.1));
             (has_leader && self.is_majority(|node| agreeing.clone().any(|it| it.0 == node)))
                 .then_some(())?;

@@ -5,9 +5,11 @@
 //! got alone.
 
 use std::sync::{Arc, Mutex};
+use std::task::{Context, Poll};
 use std::time::Duration;
 
-use tidewater::Problem;
+use futures_util::FutureExt;
+use tidewater::{Problem, catch_job_panic};
 use tokio::sync::{Semaphore, oneshot};
 
 /// The longest that requests wait for the read before theirs, which a busy worker or a fault may be holding up.
@@ -45,7 +47,14 @@ impl<Q: Send + 'static, A: Send + 'static> Batcher<Q, A> {
                 let requests =
                     std::mem::take(&mut *self.waiting.lock().expect("nothing panics there"));
                 let (questions, replies): (Vec<_>, Vec<_>) = requests.into_iter().unzip();
-                match Box::pin(read(questions)).await {
+                let mut read = Box::pin(read(questions));
+                // As in a route, a panic fails only these requests.
+                let poll =
+                    |context: &mut Context| match catch_job_panic(|| read.poll_unpin(context)) {
+                        Ok(outcome) => outcome,
+                        Err(why) => Poll::Ready(Err(Problem::internal(why))),
+                    };
+                match std::future::poll_fn(poll).await {
                     Ok(all) => {
                         replies.into_iter().zip(all).for_each(|(to, it)| _ = to.send(Ok(it)))
                     }

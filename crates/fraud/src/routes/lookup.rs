@@ -143,7 +143,8 @@ pub async fn lookup(
     // A client that fills a request, in ids or in bytes, has more to ask of the same epoch.
     let is_full = asked.len() == LARGEST_PAGE || body.len() >= FULL_BODY_BYTES;
     if asked.len() <= FEW_ACCOUNTS && ends.is_empty() && !is_full {
-        return reply(asked.len(), look_up_few((workers, latest), naming, when, asked).await?).await;
+        return reply(asked.len(), look_up_few((workers, latest), naming, when, asked).await?)
+            .await;
     }
     let (workers, naming, asked, ends) = (&workers, &naming, &asked, &ends);
     let read = |job: Snapshot| async move {
@@ -214,11 +215,7 @@ fn asked_in<I: Spelling + DeserializeOwned>(
     Ok((naming.list("accounts", accounts, LARGEST_PAGE)?, ends))
 }
 
-async fn look_up(
-    job: &Snapshot,
-    naming: &Naming,
-    asked: &[Asked],
-) -> Result<Accounts, Problem> {
+async fn look_up(job: &Snapshot, naming: &Naming, asked: &[Asked]) -> Result<Accounts, Problem> {
     // Nearly every id has its first choice. So that is checked beside the last questions, and not before the first.
     let mut codes = Vec::from_iter(asked.iter().map(|it| it.0));
     let describe = |codes: &[u64], rings: Vec<_>| {

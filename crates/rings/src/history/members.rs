@@ -121,17 +121,15 @@ fn search(past: &mut Past, (accounts, size): (Vec<u64>, u64)) -> Option<Reached>
     Some(members.map(|(slot, it)| (it.id, it.is_split() || level.find(slot).is_some())).collect())
 }
 
-/// Many readers want only the first page, so nothing is read ahead of that.
 fn page(past: &mut Past, ahead: &Mutex<ReadAhead>, wanted: Wanted) -> Option<Vec<u64>> {
-    let (ring, count) = (wanted.ring, wanted.count as usize);
-    let Some(after) = wanted.after else { return scan(past, ring, None, count) };
+    let (ring, after, count) = (wanted.ring, wanted.after, wanted.count as usize);
     let (subject, ahead) = ((past.epoch, ring), || ahead.lock().expect("nothing panics there"));
     let known = ahead().page(subject, after, count);
     if known.is_some() {
         return past.present().and(known);
     }
     let more = ReadAhead::worth_finding(count);
-    let mut found = scan(past, ring, Some(after), more)?;
+    let mut found = scan(past, ring, after, more)?;
     ahead().keep(subject, (after, more), &found);
     found.truncate(count);
     Some(found)

@@ -6,12 +6,11 @@ use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
-use super::journal::Journal;
-use crate::forest::Tier;
 use super::facts::{Kind, Next, Node};
+use super::journal::Journal;
 use super::keys::{Keys, in_order, prefetch_bit};
 use super::past::{Past, SCATTERED, STEP};
-use crate::fetch::push_if;
+use crate::fetch::{GROUP, push_if};
 use crate::look_up::Ring;
 use crate::shard::Shard;
 
@@ -31,46 +30,45 @@ impl Past<'_> {
             push_if(&mut chains, tree != 0, (count, Node::new(Kind::Tree, tree)));
             count += 1;
         }
-        self.ends(chains, count as usize)
-    }
-
-    /// By place, the ring at the end of each chain.
-    fn ends(&mut self, mut chains: Vec<Chain>, places: usize) -> Option<Vec<Option<Ring>>> {
-        let mut rings = vec![None; places];
-        if self.pays_to_list_changes(chains.len())? {
+        let mut rings = vec![None; count as usize];
+        self.present()?;
+        let unlisted = self.later[self.changed.0..].iter().flat_map(|it| &it.facts);
+        if LISTED_A_CHAIN * chains.len() > unlisted.map(|it| it.node_count()).sum() {
             chains = self.follow_unchanged(&chains, &mut rings)?;
         }
         self.follow(&chains, &mut rings)?;
         Some(rings)
     }
 
-    /// Shows `each` the ring of every tree in use among some that follow each other, in no order. Most trees are whole
-    /// rings and have not changed, so those are read in place.
+    /// Shows `each` the ring of every tree in use among some, in no order and perhaps more than once. It keeps no
+    /// places, so most trees are only read in order, and chains that meet in a giant's alias go on as one.
     pub fn each_ring(&mut self, trees: Range<u32>, mut each: impl FnMut(Ring)) -> Option<()> {
-        let mut others = Vec::new();
-        for first in trees.clone().step_by(STEP) {
-            let some = first..trees.end.min(first.saturating_add(STEP as u32));
-            let (shard, open, changed) = self.present_and_changed()?;
-            for tree in some.clone() {
-                let node = Node::new(Kind::Tree, tree);
-                match Next::of_tree(shard.forest.tree(Tier::Lower, tree), shard.tags()) {
-                    _ if has_changed(node, open, changed) => others.push(node),
-                    Next::Nothing => {}
-                    Next::Node(next) => others.push(next),
-                    Next::Ring(ring) => each(ring),
+        let mut level = Vec::from_iter(trees.map(|it| Node::new(Kind::Tree, it)));
+        let (mut others, mut cost) = (Vec::new(), 1);
+        while !level.is_empty() {
+            let mut onward = Vec::new();
+            for nodes in level.chunks(STEP / cost) {
+                let (shard, open, changed) = self.present_and_changed()?;
+                for (place, &node) in nodes.iter().enumerate() {
+                    nodes.get(place + GROUP).inspect(|it| it.prefetch(shard));
+                    if has_changed(node, open, changed) {
+                        others.push(node);
+                        continue;
+                    }
+                    match Next::now(shard, node) {
+                        Next::Node(next) if onward.last() != Some(&next) => onward.push(next),
+                        Next::Node(_) | Next::Nothing => {}
+                        Next::Ring(ring) => each(ring),
+                    }
                 }
+                self.spend(cost * nodes.len());
             }
-            self.spend(some.len());
+            (level, cost) = (onward, SCATTERED);
         }
-        let places = others.len();
-        self.ends((0..).zip(others).collect(), places)?.into_iter().flatten().for_each(each);
+        let mut rings = vec![None; others.len()];
+        self.follow(&Vec::from_iter((0..).zip(others)), &mut rings)?;
+        rings.into_iter().flatten().for_each(each);
         Some(())
-    }
-
-    fn pays_to_list_changes(&mut self, chains: usize) -> Option<bool> {
-        self.present()?;
-        let unlisted = self.later[self.changed.0..].iter().flat_map(|it| &it.facts);
-        Some(LISTED_A_CHAIN * chains > unlisted.map(|it| it.node_count()).sum())
     }
 
     /// Writes the ring of each chain that has not changed. Returns the others, each at its first node that has.

@@ -22,22 +22,22 @@ pub type Subject = (Epoch, u64);
 struct List {
     subject: Subject,
     /// In order, every member above this one, up to the last that it has.
-    after: u64,
+    after: Option<u64>,
     members: Vec<u64>,
     /// Whether the worker has no later one.
     is_whole: bool,
 }
 
 impl ReadAhead {
-    /// How many members to scan for, when a later page than the first wants `count`.
+    /// How many members to scan for, when a page wants `count`.
     pub fn worth_finding(count: usize) -> usize {
         count.saturating_mul(PAGES).min(MOST).max(count)
     }
 
     /// The first `count` members above `after`, if they are known.
-    pub fn page(&mut self, subject: Subject, after: u64, count: usize) -> Option<Vec<u64>> {
+    pub fn page(&mut self, subject: Subject, after: Option<u64>, count: usize) -> Option<Vec<u64>> {
         let (place, page) = self.0.iter().enumerate().find_map(|(place, list)| {
-            let rest = &list.members[list.members.partition_point(|&it| it <= after)..];
+            let rest = &list.members[list.members.partition_point(|&it| Some(it) <= after)..];
             let page = rest.get(..count).or(list.is_whole.then_some(rest))?;
             (list.subject == subject && list.after <= after).then(|| (place, page.to_vec()))
         })?;
@@ -46,7 +46,7 @@ impl ReadAhead {
     }
 
     /// Takes what a scan has `found` that looked for the first `count` members above `after`.
-    pub fn keep(&mut self, subject: Subject, (after, count): (u64, usize), found: &[u64]) {
+    pub fn keep(&mut self, subject: Subject, (after, count): (Option<u64>, usize), found: &[u64]) {
         if found.len() <= MOST {
             self.0.truncate(LISTS - 1);
             let (members, is_whole) = (found.to_vec(), found.len() < count);
@@ -62,12 +62,13 @@ mod tests {
     /// Readers of several rings and epochs go forwards, and now and then jump.
     #[test]
     fn pages_are_those_of_a_scan_and_most_need_none() {
-        let scan = |(epoch, ring): Subject, after: u64, count| {
-            let members = (after + 1..300).filter(|it| (it + epoch.0) % (ring + 2) == 0);
+        let scan = |(epoch, ring): Subject, after: Option<u64>, count| {
+            let members =
+                (0..300).filter(|&it| Some(it) > after && (it + epoch.0) % (ring + 2) == 0);
             Vec::from_iter(members.take(count))
         };
         let (mut random, mut ahead) = (fastrand::Rng::with_seed(1), ReadAhead::default());
-        let (mut places, mut scans) = ([0; LISTS], 0);
+        let (mut places, mut scans) = ([None; LISTS], 0);
         for _ in 0..5000 {
             let (reader, count) = (random.usize(..LISTS), random.usize(1..4));
             let (subject, after) = ((Epoch(reader as u64 % 2), reader as u64 / 2), places[reader]);
@@ -80,7 +81,7 @@ mod tests {
             assert_eq!(page, scan(subject, after, count));
             assert!(ahead.0.len() <= LISTS && ahead.0.iter().all(|it| it.members.len() <= MOST));
             let next = page.last().copied().filter(|_| random.u8(..100) > 0);
-            places[reader] = next.unwrap_or_else(|| random.u64(..300));
+            places[reader] = next.or_else(|| random.bool().then(|| random.u64(..300)));
         }
         assert!(scans < 1000, "{scans}");
     }

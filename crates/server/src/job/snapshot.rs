@@ -292,7 +292,11 @@ impl Snapshot {
             let mut room = &mut bytes[..];
             question.serialize(&mut room).ok()?;
             let length = QUICK_BYTES - room.len();
-            Some(QuickQuestion { worker: *worker, name: name.into(), question: bytes[..length].into() })
+            Some(QuickQuestion {
+                worker: *worker,
+                name: name.into(),
+                question: bytes[..length].into(),
+            })
         };
         let is_look_up = matches!(self.reads, Reads::LookUps) && !questions.is_empty();
         let reads = self.gateway.quick_reads.as_ref().filter(|_| is_look_up);
@@ -352,7 +356,9 @@ impl Snapshot {
                 )))
             }
             Err(failure) => Err(failure.into()),
-            Ok(Reply::Answers { generation, answers }) => self.keep_to(generation).map(|()| answers),
+            Ok(Reply::Answers { generation, answers }) => {
+                self.keep_to(generation).map(|()| answers)
+            }
             other => unreachable!("a question was answered with {other:?}"),
         }
     }

@@ -51,9 +51,14 @@ fn a_round_takes_one_share_for_each_node_and_shows_that_its_epoch_is_the_latest(
     for nodes in [1, 2, 3, 5] {
         let world = settled(World::new(nodes, |_| {}), 5);
         for asker in 0..nodes {
-            assert_eq!(deal(&world, asker, (Epoch(4), true), WORKERS).unwrap().1.len(), nodes as usize);
+            assert_eq!(
+                deal(&world, asker, (Epoch(4), true), WORKERS).unwrap().1.len(),
+                nodes as usize
+            );
             assert_eq!(rows(&world, asker, (Epoch(4), true)), Some(5 * job::ROWS_PER_EPOCH));
-            assert!(finish(&world, asker, deal(&world, asker, (Epoch(4), true), 1).unwrap()).is_some());
+            assert!(
+                finish(&world, asker, deal(&world, asker, (Epoch(4), true), 1).unwrap()).is_some()
+            );
             assert_eq!(rows(&world, asker, (Epoch(3), false)), Some(4 * job::ROWS_PER_EPOCH));
             assert_eq!(rows(&world, asker, (Epoch(3), true)), None, "it is not the latest");
             assert_eq!(rows(&world, asker, (Epoch(5), false)), None, "it is open");
@@ -111,7 +116,9 @@ fn through_faults_a_round_is_right_and_fresh_or_has_no_answer() {
                 for (asker, workers) in (0..nodes).flat_map(|it| [(it, 0), (it, WORKERS)]) {
                     let epoch = latest(world, asker);
                     let dealt = deal(world, asker, (epoch, true), workers);
-                    let Some(rows) = dealt.and_then(|it| finish(world, asker, it)) else { continue };
+                    let Some(rows) = dealt.and_then(|it| finish(world, asker, it)) else {
+                        continue;
+                    };
                     assert_eq!(epoch, told);
                     assert!(workers == 0 || rows == job::ROWS_PER_EPOCH * epoch.next().0);
                     answered += 1;
