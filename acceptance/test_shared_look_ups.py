@@ -33,6 +33,8 @@ def test_each_of_many_readers_gets_its_own_accounts_as_of_an_epoch_that_is_no_ol
             asked, least = draw.choices(ids, k=draw.randint(0, 6)), max(told)
             url = f"http://{draw.choice(cluster.addresses)}/v1/lookup"
             retries = urllib3.Retry(30, status_forcelist=[503], allowed_methods=None)
+            if draw.random() < 0.2:
+                assert pool.request("POST", url, json={"accounts": [*asked, ""]}).status == 400
             reply = json.loads(pool.request("POST", url, json={"accounts": asked}, retries=retries).data)
             assert reply["epoch"] >= least
             told.append(reply["epoch"])

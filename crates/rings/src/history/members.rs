@@ -40,7 +40,9 @@ type Reached = Vec<(u64, bool)>;
 
 pub(super) fn register(sources: &Sources, scope: &Scope) {
     sources.answer(scope, SEARCH, search);
-    let (sources, ahead) = (sources.clone(), Mutex::default());
+    // That is 32,768 members, and so 1 MiB for all of a worker's lists.
+    let ahead = Mutex::new(ReadAhead::new(sources.history.limits.page as usize / 2));
+    let sources = sources.clone();
     scope.answer(SCAN, move |epoch, wanted| {
         Some((page(&mut sources.as_of(epoch, Reads::LookUps), &ahead, wanted)?, ()))
     });
@@ -128,7 +130,7 @@ fn page(past: &mut Past, ahead: &Mutex<ReadAhead>, wanted: Wanted) -> Option<Vec
     if known.is_some() {
         return past.present().and(known);
     }
-    let more = ReadAhead::worth_finding(count);
+    let more = ahead().worth_finding(count);
     let mut found = scan(past, ring, after, more)?;
     ahead().keep(subject, (after, more), &found);
     found.truncate(count);

@@ -85,6 +85,25 @@ fn a_node_that_has_missed_an_announcement_takes_no_earlier_epoch_for_the_latest(
     }
 }
 
+/// They have each other's word in the old term, and are no majority.
+#[test]
+fn a_deposed_leader_and_its_last_follower_take_no_earlier_epoch_for_the_latest() {
+    let mut world = settled(World::new(5, frequent_checkpoints), 2);
+    let leader = world.leader(0);
+    let (follower, others) = ((leader + 1) % 5, [2, 3, 4].map(|it| (leader + it) % 5));
+    [leader, follower].into_iter().for_each(|it| world.pause(it, true));
+    world.run_for(seconds(10));
+    world.finish_epochs(others[0], 1);
+    for asker in [leader, follower] {
+        let (round, shares) = deal(&world, asker, (Epoch(1), true), 0).unwrap();
+        assert!(shares.iter().any(|it| others.contains(&it.0.0)));
+        assert_eq!(finish(&world, asker, (round, shares)), None);
+        let is_on_its_side = |it: NodeId| !others.contains(&it.0);
+        let cut_off = bearings(&world, asker).deal((Epoch(1), true), None, vec![], is_on_its_side);
+        assert_eq!(finish(&world, asker, cut_off.unwrap()), None);
+    }
+}
+
 #[test]
 fn a_share_is_refused_by_a_later_generation_and_by_another_cluster() {
     let mut world = settled(World::new(3, |_| {}), 1);
