@@ -18,16 +18,12 @@ use std::time::Instant;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
-use tidewater_cluster::{
-    Bearings, Lane, Message, Node, NodeId, QuickQuestion, Round, Share, ShareReply,
-};
+use tidewater_cluster::{Bearings, Message, Node, NodeId, QuickQuestion, Round, Share, ShareReply};
 use tidewater_progress::{Epoch, Generation};
 
 use crate::os::Priority;
-use crate::security::random_bytes;
 use crate::threads::ThreadPool;
 use crate::timings::{ROUND_TIMEOUT, SHUN_AFTER_LATE_ROUND};
-use crate::transport::Transport;
 
 /// A round's questions take at most so much, and so fit in the transport's most urgent lane.
 const ROUND_BYTES: usize = 32 << 10;
@@ -38,6 +34,14 @@ const WAITING_BYTES: usize = 4 << 20;
 
 type Outcome = Option<(Generation, Vec<Bytes>)>;
 
+/// The connections to other nodes. Neither call may block.
+pub(crate) trait Links: Send + Sync {
+    fn is_up(&self, peer: NodeId) -> bool;
+
+    /// The message may be lost.
+    fn send(&self, to: NodeId, message: Message);
+}
+
 /// One node's end of all rounds.
 pub(crate) struct QuickReads {
     switchboard: Arc<Switchboard>,
@@ -47,7 +51,7 @@ pub(crate) struct QuickReads {
 /// It is apart from the pool, whose threads use it, and cannot wait for their own end.
 struct Switchboard {
     node: NodeId,
-    transport: Arc<Transport>,
+    links: Arc<dyn Links>,
     bearings: RwLock<Bearings>,
     sent: Mutex<Sent>,
     waiting_bytes: AtomicUsize,
@@ -82,12 +86,17 @@ enum Stage {
 }
 
 impl QuickReads {
-    pub(crate) fn spawn(node: NodeId, transport: Arc<Transport>, threads: usize) -> QuickReads {
+    /// `seed` must be fresh randomness at every start.
+    pub(crate) fn spawn(
+        node: NodeId,
+        links: Arc<dyn Links>,
+        threads: usize,
+        seed: u64,
+    ) -> QuickReads {
         let (rounds, shunned, bearings, waiting_bytes) = Default::default();
-        let sent =
-            Mutex::new(Sent { next: u64::from_le_bytes(random_bytes()) / 2, rounds, shunned });
+        let sent = Mutex::new(Sent { next: seed / 2, rounds, shunned });
         QuickReads {
-            switchboard: Arc::new(Switchboard { node, transport, bearings, sent, waiting_bytes }),
+            switchboard: Arc::new(Switchboard { node, links, bearings, sent, waiting_bytes }),
             pool: ThreadPool::spawn("quick-reads", threads, Priority::Prompt),
         }
     }
@@ -135,9 +144,9 @@ impl QuickReads {
         named: Option<Generation>,
         questions: Vec<QuickQuestion>,
     ) -> Option<()> {
-        let Switchboard { node, transport, bearings, sent, .. } = &*self.switchboard;
+        let Switchboard { node, links, bearings, sent, .. } = &*self.switchboard;
         let shunned = sent.lock().shunned.clone();
-        let is_linked = |it| !shunned.contains_key(&it) && (it == *node || transport.is_up(it));
+        let is_linked = |it| !shunned.contains_key(&it) && (it == *node || links.is_up(it));
         let (round, mut shares) = bearings.read().deal(epoch, named, questions, is_linked)?;
         let number = {
             let mut sent = sent.lock();
@@ -196,8 +205,7 @@ impl Switchboard {
 
     fn post(&self, to: NodeId, letter: &Letter) {
         let message = Message::of_round(borsh::to_vec(letter).expect("it fits in memory").into());
-        self.transport.queue_parts(to, Lane::Control, message.encode(), message.label());
-        self.transport.flush(to);
+        self.links.send(to, message);
     }
 
     fn hear(&self, from: NodeId, number: u64, reply: Option<ShareReply>) {
@@ -268,4 +276,41 @@ impl Gathering {
 
 fn bytes_of(questions: &[QuickQuestion]) -> usize {
     questions.iter().map(|it| QUESTION_BYTES + it.name.len() + it.question.len()).sum()
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_progress::WorkerId;
+
+    use super::*;
+
+    fn questions(count: u32, bytes: usize) -> Vec<QuickQuestion> {
+        let (name, question) = (String::new(), vec![0; bytes]);
+        let question = |it| QuickQuestion {
+            worker: WorkerId(it),
+            name: name.clone(),
+            question: question.clone(),
+        };
+        (0..count).map(question).collect()
+    }
+
+    #[test]
+    fn questions_share_a_round_until_it_is_full_or_sent_and_each_gets_its_own_answers() {
+        let next = NextRound::default();
+        let [(round, first), (same, second)] =
+            [2, 1].map(|it| next.join(questions(it, 8)).unwrap());
+        assert!(Arc::ptr_eq(&round, &same));
+        assert_eq!((round.close().map(|it| it.len()), same.close().is_none()), (Some(3), true));
+        let [later, next_one] = [(); 2].map(|()| next.join(questions(20, 1000)).unwrap().0);
+        assert!(!Arc::ptr_eq(&round, &later) && !Arc::ptr_eq(&later, &next_one));
+        assert!(next.join(questions(40, 1000)).is_none());
+
+        assert!(round.poll(Waker::noop(), first.clone()).is_pending());
+        let answers = ["a", "b", "c"].map(Bytes::from);
+        round.end(Some((Generation(1), answers.to_vec())));
+        for places in [first, second] {
+            let own = Some((Generation(1), answers[places.clone()].to_vec()));
+            assert_eq!(round.poll(Waker::noop(), places), Poll::Ready(own));
+        }
+    }
 }

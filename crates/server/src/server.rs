@@ -7,7 +7,7 @@ use std::thread::JoinHandle;
 use std::time::Instant;
 
 use anyhow::{Context, Result, anyhow, ensure};
-use tidewater_cluster::{Node, NodeId, Stored, limit_of};
+use tidewater_cluster::{Lane, Message, Node, NodeId, Stored, limit_of};
 use tidewater_dataflow::Engine;
 use tidewater_dataflow::Reads;
 use tidewater_pool::chore;
@@ -30,7 +30,7 @@ use crate::memory_guard::MemoryGuard;
 use crate::metrics::Metrics;
 use crate::os::MemoryGauge;
 use crate::os::Priority;
-use crate::quick_reads::QuickReads;
+use crate::quick_reads::{Links, QuickReads};
 use crate::security::{AuditLog, Keyring, Tls, random_bytes};
 use crate::strangers::StrangersRoom;
 use crate::threads::{self, ThreadPool};
@@ -221,8 +221,9 @@ impl Parts {
         let transport = Arc::new(transport.with_initial_nodes(config.initial_nodes()));
         let guard = MemoryGuard::new(id, memory);
         let settings = node_settings(&job, &config, options, memory, threads)?;
-        let quick_reads =
-            Arc::new(QuickReads::spawn(id, transport.clone(), settings.quick_answers_at_once));
+        let (quick_threads, seed) =
+            (settings.quick_answers_at_once, u64::from_le_bytes(random_bytes()));
+        let quick_reads = Arc::new(QuickReads::spawn(id, transport.clone(), quick_threads, seed));
         let runner = EngineRunner::spawn(
             threads,
             queue_bytes(memory),
@@ -330,6 +331,17 @@ impl Parts {
             events.send(Event::PrepareToStop);
         });
         Ok(Parts { _clients: clients, _archive: archive, _peers: peers, control })
+    }
+}
+
+impl Links for Transport {
+    fn is_up(&self, peer: NodeId) -> bool {
+        Transport::is_up(self, peer)
+    }
+
+    fn send(&self, to: NodeId, message: Message) {
+        self.queue_parts(to, Lane::Control, message.encode(), message.label());
+        self.flush(to);
     }
 }
 
