@@ -350,10 +350,22 @@ impl Engine {
     ///
     /// Calls for one worker must not overlap.
     pub fn save(&self, worker: WorkerId, epoch: Epoch, max_bytes: usize) -> Saved {
+        self.save_in_format(worker, epoch, max_bytes, u32::MAX)
+    }
+
+    /// The same, in a layout that every release of this stored `format` can read.
+    pub fn save_in_format(
+        &self,
+        worker: WorkerId,
+        epoch: Epoch,
+        max_bytes: usize,
+        format: u32,
+    ) -> Saved {
         if !self.is_complete(epoch) {
             return Saved::NotYet;
         }
-        self.states(worker).map_or(Saved::Abandoned, |states| states.save(epoch, max_bytes))
+        let save = |states: &States| states.save_in_format(epoch, max_bytes, format);
+        self.states(worker).map_or(Saved::Abandoned, save)
     }
 
     /// Begins no epoch after `epoch` until [`Engine::resume`], so that it may yet be made a checkpoint.

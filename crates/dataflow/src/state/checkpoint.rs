@@ -57,10 +57,15 @@ impl States {
         self.by_name.values().zip(other.by_name.values()).for_each(|(own, it)| own.swap(&**it));
     }
 
-    /// The next chunk, of about `max_bytes`, of the cut that was made at the end of `epoch`.
+    #[cfg(test)]
     pub fn save(&self, epoch: Epoch, max_bytes: usize) -> Saved {
+        self.save_in_format(epoch, max_bytes, u32::MAX)
+    }
+
+    /// The next chunk, of about `max_bytes`, of the cut that was made at the end of `epoch`.
+    pub fn save_in_format(&self, epoch: Epoch, max_bytes: usize, format: u32) -> Saved {
         let Some(_entered) = self.enter() else { return Saved::Abandoned };
-        let mut chunk = ChunkWriter::new(max_bytes);
+        let mut chunk = ChunkWriter::new(max_bytes, format);
         let mut turns: Vec<_> = self.by_name.values().map(|state| (0, state)).collect();
         while let Some((turn, state)) = turns.iter_mut().min_by_key(|(turn, _)| *turn)
             && *turn < SegmentSet::COUNT

@@ -24,7 +24,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use tidewater_progress::{SegmentSet, varint};
 
-use crate::encode;
+use crate::{encode, numbers};
 
 const MARK: [u8; 4] = [u8::MAX; 4];
 const REMOVAL: [u8; 2] = [0, 0];
@@ -96,12 +96,18 @@ pub(crate) struct ChunkWriter {
     contents: Contents,
     segments: SegmentSet,
     change_bytes: usize,
+    format: u32,
 }
 
 impl ChunkWriter {
-    pub fn new(max_bytes: usize) -> Self {
+    pub fn new(max_bytes: usize, format: u32) -> Self {
         let (contents, segments) = Default::default();
-        Self { bytes: MARK.into(), max_bytes, contents, segments, change_bytes: 0 }
+        Self { bytes: MARK.into(), max_bytes, contents, segments, change_bytes: 0, format }
+    }
+
+    /// Whether all who may read it know [`numbers`].
+    pub fn may_code_numbers(&self) -> bool {
+        self.format >= numbers::SINCE_FORMAT
     }
 
     /// How many more bytes it wants.

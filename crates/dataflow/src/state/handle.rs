@@ -9,6 +9,7 @@ use parking_lot::{Mutex, MutexGuard};
 use tidewater_progress::{Epoch, SegmentSet};
 
 use super::chunk::{ChunkWriter, Edit, Section};
+use super::packing::Pack;
 use super::{Cuts, Keyed, Operations, Ownership, Packing, RestoreError, RollbackError};
 use crate::{ColdStorage, Record, SecretHasher, encode};
 
@@ -102,6 +103,15 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
     pub fn with_cold_values(self, storage: ColdStorage) -> Self {
         self.map.lock().has_cold_values = true;
         Self { storage, ..self }
+    }
+
+    /// Has large values written by `pack`, which may use [`numbers`](crate::numbers), once no earlier release will read
+    /// the checkpoint. The state's own [`Packing`] must unpack both. Each value is cloned, and packed while the map is not
+    /// locked. Call it where the state is made. It does nothing for values that have [`Operations`].
+    #[must_use]
+    pub fn with_coded_numbers(self, pack: Pack<K, V>) -> Self {
+        self.map.lock().coded_pack = Some(pack);
+        self
     }
 
     /// The map. Lock it once for a batch, and do not keep it locked from one run to the next.

@@ -15,13 +15,14 @@ use crate::{Record, encode};
 /// tightly. Entries come in short *runs*, within which they may share what they have in common.
 pub struct Packing<K, V> {
     /// Appends a run of at least one entry.
-    pub pack: fn(&[&(K, V)], &mut Vec<u8>),
+    pub pack: Pack<K, V>,
     /// Takes what one call of `pack` wrote from the front of the bytes, and appends the entries.
     pub unpack: Unpack<(K, V)>,
     /// The most entries in a run, from 1 to 255. The state is locked while a run is packed.
     pub longest_run: usize,
 }
 
+pub(super) type Pack<K, V> = fn(&[&(K, V)], &mut Vec<u8>);
 type Unpack<T> = fn(&mut &[u8], &mut Vec<T>) -> io::Result<()>;
 
 impl<K: Record, V: Record> Packing<K, V> {

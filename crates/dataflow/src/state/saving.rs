@@ -6,7 +6,8 @@
 //! In a save with many images, pre-images can come to a copy of the whole map. So a value whose undo log leads
 //! back to the cut is *deferred* instead: it changes freely, and at its turn a copy of it is undone and written.
 //!
-//! To encode a [cold](crate::Cold) value may wait for the disk. So such values are only cloned while the map is locked.
+//! To encode a [cold](crate::Cold) value may wait for the disk, and to code a large one's [numbers](crate::numbers)
+//! takes long. So such *slow* values are only cloned while the map is locked.
 //!
 //! Segments take *turns*, in the order in which they will next get images. So the first chunks of a save
 //! are the first that later images make needless.
@@ -16,6 +17,7 @@ use tidewater_progress::{Epoch, SegmentSet};
 use super::chunk::{ChunkWriter, Edit};
 use super::cuts::Cut;
 use super::operations::{Log, Logging};
+use super::packing::Pack;
 use super::positions::Positions;
 use super::segment::Segment;
 use crate::cold::saved_length;
@@ -50,6 +52,7 @@ pub(super) struct Deferred<K, V> {
     is_image: bool,
     /// What takes them back to the cut, unless they are as they were then.
     undoing: Option<Logging<V>>,
+    coded_pack: Option<Pack<K, V>>,
 }
 
 impl<K: Record, V: Record> Deferred<K, V> {
@@ -59,7 +62,9 @@ impl<K: Record, V: Record> Deferred<K, V> {
         (packing, storage): (Packing<K, V>, &ColdStorage),
         chunk: &mut ChunkWriter,
     ) {
-        let Self { mut entries, segment, is_image, undoing } = self;
+        let Self { mut entries, segment, is_image, undoing, coded_pack } = self;
+        let pack = coded_pack.filter(|_| chunk.may_code_numbers()).unwrap_or(packing.pack);
+        let packing = Packing { pack, ..packing };
         let mut write = |entries: &[(K, V)]| {
             chunk.add(name, segment, is_image, |bytes| {
                 entries.iter().for_each(|entry| packing.write_run(&[entry], bytes));
@@ -67,6 +72,7 @@ impl<K: Record, V: Record> Deferred<K, V> {
         };
         match undoing {
             Some(undoing) => entries.drain(..).for_each(|it| write(&[undoing.undo(it)])),
+            None if coded_pack.is_some() => write(&entries),
             None => storage.reading_ahead(&entries, || write(&entries)),
         }
     }
@@ -74,10 +80,10 @@ impl<K: Record, V: Record> Deferred<K, V> {
 
 pub(super) struct Encoder<K, V> {
     pub packing: Packing<K, V>,
+    pub coded_pack: Option<Pack<K, V>>,
     /// As it was before the cut.
     pub logging: Option<Logging<V>>,
-    /// See [`State::with_cold_values`](crate::State::with_cold_values).
-    pub is_cold: bool,
+    pub is_slow: bool,
 }
 
 struct Unsaved<K, V> {
@@ -86,7 +92,7 @@ struct Unsaved<K, V> {
     deferred: Positions,
     /// In blocks, so that no change ever has to copy them all.
     pre_images: Vec<Vec<u8>>,
-    /// The pre-images of cold values.
+    /// The pre-images of slow values.
     clones: Vec<(K, V)>,
 }
 
@@ -167,7 +173,7 @@ impl<K: Record + Eq, V: Record> Saving<K, V> {
 
     #[cold]
     fn keep_pre_image(&mut self, segment: usize, entry: &mut (K, V)) {
-        if self.encoder.is_cold {
+        if self.encoder.is_slow {
             return self.unsaved[segment].clones.push(entry.clone());
         }
         let is_image = self.cut.images().contains(segment);
@@ -203,12 +209,16 @@ impl<K: Record + Eq, V: Record> Saving<K, V> {
                 && let Some(position) = unsaved.deferred.pop()
             {
                 let entries = vec![undoing.copy(segments[segment].entry_mut(position))];
-                let undoing = Some(undoing);
-                return (self.next, Some(Deferred { entries, segment, is_image, undoing }));
+                let (undoing, coded_pack) = (Some(undoing), None);
+                return (self.next, Some(Deferred { entries, segment, is_image, undoing, coded_pack }));
             }
-            if self.encoder.is_cold && unsaved.removed.is_empty() {
-                let entries = unsaved.take_clones(&segments[segment], chunk.room().min(COLD_BYTES));
-                return (self.next, Some(Deferred { entries, segment, is_image, undoing: None }));
+            if self.encoder.is_slow && unsaved.removed.is_empty() {
+                let (undoing, coded_pack) = (None, self.encoder.coded_pack);
+                let entries = match coded_pack {
+                    Some(_) => Vec::from_iter(unsaved.take_clone(&segments[segment])),
+                    None => unsaved.take_clones(&segments[segment], chunk.room().min(COLD_BYTES)),
+                };
+                return (self.next, Some(Deferred { entries, segment, is_image, undoing, coded_pack }));
             }
             chunk.add(name, segment, is_image, |bytes| {
                 let enough = bytes.len() + room;
@@ -221,12 +231,15 @@ impl<K: Record + Eq, V: Record> Saving<K, V> {
 }
 
 impl<K: Record + Eq, V: Record> Unsaved<K, V> {
+    fn take_clone(&mut self, segment: &Segment<K, V>) -> Option<(K, V)> {
+        self.clones.pop().or_else(|| self.positions.pop().map(|it| segment.entries()[it].clone()))
+    }
+
     /// At least one entry, and more until they have `enough` bytes.
     fn take_clones(&mut self, segment: &Segment<K, V>, enough: usize) -> Vec<(K, V)> {
         let (mut entries, mut bytes) = (Vec::new(), 0);
-        let mut unchanged = || self.positions.pop().map(|it| segment.entries()[it].clone());
         while bytes < enough
-            && let Some(entry) = self.clones.pop().or_else(&mut unchanged)
+            && let Some(entry) = self.take_clone(segment)
         {
             bytes += 1 + saved_length(entries.push_mut(entry));
         }
@@ -256,7 +269,7 @@ impl<K: Record + Eq, V: Record> Unsaved<K, V> {
         while let Some(key) = self.removed.pop_if(|_| bytes.len() < enough) {
             Edit::Removal.write(&key, bytes);
         }
-        if encoder.is_cold {
+        if encoder.is_slow {
             return;
         }
         while encoder.logging.is_some()

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use super::table::Table;
+use super::table::{Coded, HasTables, Table};
 use crate::ids::Slot;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -16,4 +16,11 @@ pub struct FeedRows {
     pub unlisted: Vec<(u32, u64)>,
     /// From this slot on, each account that its ring is not named for moves too.
     pub loaded: Option<Slot>,
+}
+
+impl HasTables for FeedRows {
+    fn coded(&self) -> impl BorshSerialize {
+        let Self { renames, listed, rings, unlisted, loaded } = self;
+        (renames, Coded(listed), Coded(rings), unlisted, loaded)
+    }
 }

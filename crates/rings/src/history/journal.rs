@@ -14,7 +14,7 @@ use tidewater_dataflow::Epoch;
 use super::facts::{Kind, Member, Next, Node};
 use super::feed_rows::FeedRows;
 use super::keys::prefetch_bit;
-use super::table::{Table, fold_sign, unfold_sign};
+use super::table::{Coded, HasTables, Table, fold_sign, unfold_sign};
 use crate::forest::{self, Tier, Tree};
 use crate::graph::Vertex;
 use crate::ids::{Home, Port, Slot};
@@ -239,12 +239,34 @@ struct Packed {
     giants: Vec<(u32, Option<u64>)>,
 }
 
+struct CodedJournal(Packed);
+
+impl BorshSerialize for CodedJournal {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        let Packed { head, added, slots, nodes, links, departures, arrivals, giants } = &self.0;
+        let tables = (Coded(slots), Coded(nodes), Coded(links), Coded(departures), Coded(arrivals));
+        (head, added, tables, giants).serialize(writer)
+    }
+}
+
+impl HasTables for Journal {
+    fn coded(&self) -> impl BorshSerialize {
+        CodedJournal(self.packed())
+    }
+}
+
 impl BorshSerialize for Journal {
     fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        self.packed().serialize(writer)
+    }
+}
+
+impl Journal {
+    fn packed(&self) -> Packed {
         let slot = |&(at, it): &(Slot, Member)| [at.into(), it.id, it.tree.into(), it.role.into()];
         let node = |it: &(Node, Next)| [it.0.0.into(), it.1.encode()[0], it.1.encode()[1]];
         let link = |it: &LinkChange| [it.ends[0].into(), it.ends[1].into(), fold_sign(it.code)];
-        let packed = Packed {
+        Packed {
             head: (self.epoch, self.tags.workers(), self.giant, self.has_a_past, self.live_links),
             added: self.added.clone(),
             slots: Table::new(self.slots.iter().map(slot)),
@@ -253,8 +275,7 @@ impl BorshSerialize for Journal {
             departures: Table::new(self.departures.iter().map(|it| [it.0, it.1.into()])),
             arrivals: Table::new(self.arrivals.iter().map(|it| [it.0, it.1.id, it.1.size])),
             giants: self.giants.clone(),
-        };
-        packed.serialize(writer)
+        }
     }
 }
 

@@ -12,7 +12,7 @@ use super::comparison::{Changes, Comparison};
 use super::facts::{Member, Next};
 use super::journal::Journal;
 use super::keys::{Keys, in_order};
-use super::table::{Table, fold_sign};
+use super::table::{Coded, HasTables, Table, fold_sign};
 use crate::ids::Slot;
 
 /// A read indexes the links of so many of the latest epochs, unless one has over so many. Those indexes are not counted
@@ -50,6 +50,20 @@ pub struct Logs {
 /// The standings, the accounts and the nodes that some journals in a row have entries for, if there are any journals.
 #[derive(Default)]
 pub struct Overwritten(Option<[FixedBitSet; 3]>);
+
+impl HasTables for OldFacts {
+    fn coded(&self) -> impl BorshSerialize {
+        let Self { count, standings, accounts, nexts, rings } = self;
+        (count, Coded(standings), Coded(accounts), Coded(nexts), Coded(rings))
+    }
+}
+
+impl HasTables for Logs {
+    fn coded(&self) -> impl BorshSerialize {
+        let Self { links, departures, live_links, index: _ } = self;
+        (Coded(links), Coded(departures), live_links)
+    }
+}
 
 impl OldFacts {
     pub fn new(comparison: &Comparison) -> Option<Self> {

@@ -1,12 +1,20 @@
 //! Rows of numbers that are written once. Each column takes as many bits as its largest number needs.
 
+use std::io::{Error, Read, Result, Write};
+
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_dataflow::numbers;
 
 /// A wider number could lie in nine bytes, so its column takes whole words.
 const WIDEST_UNALIGNED: u32 = 57;
 
-/// It is the same in memory as in a checkpoint, and any row can be read by itself.
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
+/// It is added to the number of rows of a table that is saved [`Coded`].
+const CODED: u64 = 1 << 63;
+/// So many rows are coded together. Stored checkpoints depend on it.
+const CODED_ROWS: usize = 1 << 12;
+
+/// Any row can be read by itself. It is saved as it is in memory, or [`Coded`].
+#[derive(Clone, BorshSerialize)]
 pub struct Table<const N: usize> {
     rows: u64,
     columns: [Column; N],
@@ -17,6 +25,59 @@ struct Column {
     bits: u8,
     /// A word can be read from the first byte of any number.
     bytes: Vec<u8>,
+}
+
+/// Saves a table with its columns as lists of [`numbers`]. The first gives the hints for the others.
+pub struct Coded<'a, const N: usize>(pub &'a Table<N>);
+
+/// A value with tables, which a checkpoint may have [`Coded`].
+pub trait HasTables {
+    /// What is read back as this value, and has its tables coded.
+    fn coded(&self) -> impl BorshSerialize;
+}
+
+impl<const N: usize> BorshSerialize for Coded<'_, N> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> Result<()> {
+        let (table, mut bytes) = (self.0, Vec::new());
+        (table.rows | CODED, table.columns.each_ref().map(|it| it.bits)).serialize(writer)?;
+        for start in (0..table.len()).step_by(CODED_ROWS) {
+            let rows = start..table.len().min(start + CODED_ROWS);
+            let mut hints = vec![0; rows.len()];
+            bytes.clear();
+            for (at, Column { bits, bytes: column }) in table.columns.iter().enumerate() {
+                let list = Vec::from_iter(rows.clone().map(|row| read(column, *bits, row)));
+                numbers::write(&list, &hints, &mut bytes);
+                hints = if at == 0 { list } else { hints };
+            }
+            bytes.serialize(writer)?;
+        }
+        Ok(())
+    }
+}
+
+impl<const N: usize> BorshDeserialize for Table<N> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> Result<Self> {
+        let rows = u64::deserialize_reader(reader)?;
+        if rows & CODED == 0 {
+            return Ok(Self { rows, columns: BorshDeserialize::deserialize_reader(reader)? });
+        }
+        let (rows, widths) = ((rows - CODED) as usize, <[u8; N]>::deserialize_reader(reader)?);
+        if rows > u32::MAX as usize || widths.iter().any(|it| !(1..=64).contains(it)) {
+            return Err(Error::other("a table is malformed"));
+        }
+        let mut writers = widths.map(|it| Writer::new(rows, u64::MAX >> (64 - it)));
+        for start in (0..rows).step_by(CODED_ROWS) {
+            let bytes = Vec::<u8>::deserialize_reader(reader)?;
+            let (mut bytes, mut hints) = (&bytes[..], vec![0; CODED_ROWS.min(rows - start)]);
+            for (at, writer) in writers.iter_mut().enumerate() {
+                let mut list = hints.clone();
+                numbers::read(&mut bytes, &mut list)?;
+                list.iter().for_each(|&it| writer.push(it));
+                hints = if at == 0 { list } else { hints };
+            }
+        }
+        Ok(Self { rows: rows as u64, columns: writers.map(Writer::finish) })
+    }
 }
 
 impl<const N: usize> Table<N> {
@@ -120,11 +181,14 @@ mod tests {
     #[test]
     fn a_table_gives_back_numbers_of_every_width() {
         let mut random = fastrand::Rng::with_seed(0);
-        for (bits, count) in (0..=64).flat_map(|bits| [0, 1, 64, 131].map(|it| (bits, it))) {
+        for (bits, count) in (0..=64).flat_map(|bits| [0, 1, 64, 131, CODED_ROWS + 1].map(|it| (bits, it))) {
             let most = u64::MAX.checked_shr(64 - bits).unwrap_or(0);
             let mut rows = Vec::from_iter((0..count).map(|_| [random.u64(..=most), most]));
             rows.sort_unstable();
-            let bytes = borsh::to_vec(&Table::new(rows.iter().copied())).unwrap();
+            let table = Table::new(rows.iter().copied());
+            let bytes = borsh::to_vec(&table).unwrap();
+            let coded = Table::<2>::try_from_slice(&borsh::to_vec(&Coded(&table)).unwrap());
+            assert!(borsh::to_vec(&coded.unwrap()).unwrap() == bytes);
             let table = Table::<2>::try_from_slice(&bytes).unwrap();
             assert_eq!(Vec::from_iter(table.rows()), rows);
             let key = random.u64(..=most);

@@ -1,14 +1,19 @@
 //! How a column's elements are written into a checkpoint.
 //!
-//! An element is taken as *words* of four bytes, and only those that have changed are written. Like bytes are
-//! kept together, for the compression that follows. See `journal/columns.md`.
+//! An element is taken as *words* of four bytes, and only those that have changed are written. Each word of all the
+//! elements makes a *field*. See `journal/columns.md`.
 //!
 //! ```text
 //! item  = the size of an element, the column's length, the number of elements (varints), gaps, group...
-//! gaps  = for each element, how many positions of the segment were skipped before it (varint)
+//! gaps  = for each element, how many positions of the segment were skipped before it
 //! group = for each element, a byte that says which of eight words have changed; then a field for each word
-//! field = a width, from 0 to 4; then byte 0 of each changed word, byte 1 of each, and so on up to the width
 //! ```
+//!
+//! In a *coded* item the gaps and the fields are lists of [`numbers`], and those bytes are [`symbols`]. A field that
+//! has any words begins with a byte that says where their [hints](Item::hints) are.
+//!
+//! Up to format 19 the gaps are varints. A field is a width from 0 to 4, and then byte 0 of each word, byte 1 of each,
+//! and so on up to the width.
 //!
 //! An element of one word needs no byte to say which has changed.
 
@@ -19,6 +24,12 @@ use tidewater_progress::varint;
 
 use super::array::Array;
 use super::pages::{index_at, position_of};
+use crate::numbers::{self, malformed, symbols, take};
+
+/// It is added to the size of a coded item's elements, so that earlier releases refuse it.
+const CODED: usize = 1 << 20;
+/// The writer looks for hints among so many of the words before a field's.
+const FURTHEST_HINT: usize = 4;
 
 /// So many elements make an item of under 64 KiB, and are quickly copied. Stored checkpoints depend on it.
 pub(super) fn most_elements<T>() -> usize {
@@ -78,25 +89,35 @@ impl<T: Pod> Item<T> {
         }
     }
 
-    pub fn write(&self) -> Vec<u8> {
-        let count = self.indexes.len();
-        let (mut bytes, mut next) = (Vec::with_capacity(count * (size_of::<T>() + 2) + 32), 0);
-        [size_of::<T>(), self.len, count].iter().for_each(|&it| varint::put(it as u64, &mut bytes));
-        for position in self.indexes.iter().map(|&it| position_of(it as usize)) {
-            varint::put((position - std::mem::replace(&mut next, position + 1)) as u64, &mut bytes);
+    /// If it `is_coded`, no release before that of [`numbers`] can read it.
+    pub fn write(&self, is_coded: bool) -> Vec<u8> {
+        let (count, mut next) = (self.indexes.len(), 0);
+        let mut bytes = Vec::with_capacity(count * (size_of::<T>() + 2) + 32);
+        let size = size_of::<T>() + if is_coded { CODED } else { 0 };
+        [size, self.len, count].iter().for_each(|&it| varint::put(it as u64, &mut bytes));
+        let positions = self.indexes.iter().map(|&it| position_of(it as usize) as u64);
+        let gaps = Vec::from_iter(positions.map(|it| it - std::mem::replace(&mut next, it + 1)));
+        match is_coded {
+            true => numbers::write(&gaps, &vec![0; count], &mut bytes),
+            false => gaps.iter().for_each(|&it| varint::put(it, &mut bytes)),
         }
-        let mut field = vec![0; count];
         for (group, masks) in self.masks.iter().enumerate() {
-            if Self::WORDS > 1 {
-                bytes.extend(masks);
+            match (Self::WORDS, is_coded) {
+                (1, _) => {}
+                (_, true) => symbols::write(masks, &mut bytes),
+                (_, false) => bytes.extend(masks),
             }
             for it in Self::words_of(group) {
-                let mut changed = 0;
-                for (value, mask) in self.values.iter().zip(masks) {
-                    field[changed] = word(value, it);
-                    changed += usize::from(mask >> (it % 8) & 1);
+                let changed = self.changed(it);
+                let field = changed.iter().map(|&at| word(&self.values[usize::from(at)], it).into());
+                let field = Vec::from_iter(field);
+                if !is_coded {
+                    write_planes(&field, &mut bytes);
+                } else if !field.is_empty() {
+                    let back = self.best_hint(it, &changed);
+                    bytes.push(back as u8);
+                    numbers::write(&field, &self.hints(it, back, &changed), &mut bytes);
                 }
-                write_field(&field[..changed], &mut bytes);
             }
         }
         bytes
@@ -104,37 +125,74 @@ impl<T: Pod> Item<T> {
 
     /// Takes one item of `segment` from the front of `bytes`.
     pub fn read(segment: usize, bytes: &mut &[u8]) -> io::Result<Self> {
-        let size = number(bytes, usize::MAX)?;
-        if size != size_of::<T>() {
-            let wanted = size_of::<T>();
+        let (size, wanted) = (number(bytes, usize::MAX)?, size_of::<T>());
+        let is_coded = size == wanted + CODED;
+        if size != wanted && !is_coded {
+            let size = size % CODED;
             return Err(io::Error::other(format!(
                 "has elements of {size} bytes, and not {wanted}"
             )));
         }
         let (len, count) =
             (number(bytes, u32::MAX as usize)?, number(bytes, most_elements::<T>())?);
-        let (mut indexes, mut next) = (Vec::with_capacity(count), 0);
-        for _ in 0..count {
-            next += number(bytes, len)? + 1;
-            let index = Some(index_at(segment, next - 1)).filter(|&it| it < len);
-            indexes.push(index.ok_or_else(malformed)? as u32);
-        }
+        let indexes = read_indexes(segment, (len, count), is_coded, bytes)?;
         let mut item = Self { len, indexes, masks: Vec::new(), values: vec![T::zeroed(); count] };
         for group in 0..Self::WORDS.div_ceil(8) {
-            let masks = if Self::WORDS > 1 { take(bytes, count)?.into() } else { vec![1; count] };
+            item.masks.push(match (Self::WORDS, is_coded) {
+                (1, _) => vec![1; count],
+                (_, true) => symbols::read(bytes, count)?,
+                (_, false) => take(bytes, count)?.into(),
+            });
             for it in Self::words_of(group) {
-                let is_changed = |mask: &u8| usize::from(mask >> (it % 8) & 1);
-                let (mut field, mut at) =
-                    (read_field(masks.iter().map(is_changed).sum(), bytes)?, 0);
-                field.push(0);
-                for (value, mask) in item.values.iter_mut().zip(&masks) {
-                    set_word(value, it, field[at]);
-                    at += is_changed(mask);
+                let (changed, mut field) = (item.changed(it), Vec::new());
+                if !is_coded {
+                    field = read_planes(changed.len(), bytes)?;
+                } else if !changed.is_empty() {
+                    field = item.hints(it, number(bytes, it)?, &changed);
+                    numbers::read(bytes, &mut field)?;
+                }
+                for (at, word) in changed.into_iter().zip(field) {
+                    set_word(&mut item.values[usize::from(at)], it, word as u32);
                 }
             }
-            item.masks.push(masks);
         }
         Ok(item)
+    }
+
+    /// The elements in which one word has changed.
+    fn changed(&self, number: usize) -> Vec<u16> {
+        let (masks, mut count) = (&self.masks[number / 8], 0);
+        let mut changed = vec![0; masks.len()];
+        for (at, mask) in masks.iter().enumerate() {
+            changed[count] = at as u16;
+            count += usize::from(mask >> (number % 8) & 1);
+        }
+        changed.truncate(count);
+        changed
+    }
+
+    /// For one word of some elements: the word so far `back`, if that has changed, or with 0 the element's index.
+    fn hints(&self, number: usize, back: usize, elements: &[u16]) -> Vec<u64> {
+        let (elements, earlier) = (elements.iter().map(|&it| usize::from(it)), number - back);
+        let masks = &self.masks[earlier / 8];
+        let if_changed = |at: usize| {
+            word(&self.values[at], earlier) * u32::from(masks[at] >> (earlier % 8) & 1)
+        };
+        match back {
+            0 => elements.map(|at| self.indexes[at].into()).collect(),
+            _ => elements.map(|at| if_changed(at).into()).collect(),
+        }
+    }
+
+    /// How far back the best hints for one word are, going by a few of the elements in which it has `changed`.
+    fn best_hint(&self, number: usize, changed: &[u16]) -> usize {
+        let samples = Vec::from_iter(numbers::samples(changed.len()).map(|it| changed[it]));
+        let words = samples.iter().map(|&at| word(&self.values[usize::from(at)], number).into());
+        let cost = |&back: &usize| -> u32 {
+            let hints = self.hints(number, back, &samples);
+            words.clone().zip(hints).map(|(word, hint)| numbers::cost(word, hint)).sum()
+        };
+        (0..=number.min(FURTHEST_HINT)).min_by_key(cost).unwrap_or(0)
     }
 
     #[inline]
@@ -143,17 +201,37 @@ impl<T: Pod> Item<T> {
     }
 }
 
-fn write_field(words: &[u32], bytes: &mut Vec<u8>) {
-    let width = 4 - words.iter().fold(0, |all, word| all | word).leading_zeros() / 8;
+/// Those of `count` elements of a column of `len`.
+fn read_indexes(
+    segment: usize,
+    (len, count): (usize, usize),
+    is_coded: bool,
+    bytes: &mut &[u8],
+) -> io::Result<Vec<u32>> {
+    let (mut gaps, mut next) = (vec![0; count], 0);
+    match is_coded {
+        true => numbers::read(bytes, &mut gaps)?,
+        false => gaps.iter_mut().try_for_each(|gap| number(bytes, len).map(|it| *gap = it as u64))?,
+    }
+    let index = |gap: u64| {
+        next += gap.min(len as u64) as usize + 1;
+        index_at(segment, next - 1) as u32
+    };
+    let indexes = gaps.into_iter().map(index).collect();
+    // They ascend, so the last is the largest.
+    (next == 0 || index_at(segment, next - 1) < len).then_some(indexes).ok_or_else(malformed)
+}
+
+fn write_planes(words: &[u64], bytes: &mut Vec<u8>) {
+    let width = 8 - words.iter().fold(0, |all, word| all | word).leading_zeros() / 8;
     bytes.push(width as u8);
     (0..width).for_each(|plane| bytes.extend(words.iter().map(|word| (word >> (8 * plane)) as u8)));
 }
 
-fn read_field(count: usize, bytes: &mut &[u8]) -> io::Result<Vec<u32>> {
-    let mut words = Vec::with_capacity(count + 1);
-    words.resize(count, 0);
+fn read_planes(count: usize, bytes: &mut &[u8]) -> io::Result<Vec<u64>> {
+    let mut words = vec![0; count];
     for plane in 0..number(bytes, 4)? {
-        let plane_bytes = take(bytes, count)?.iter().map(|&byte| u32::from(byte) << (8 * plane));
+        let plane_bytes = take(bytes, count)?.iter().map(|&byte| u64::from(byte) << (8 * plane));
         words.iter_mut().zip(plane_bytes).for_each(|(word, byte)| *word |= byte);
     }
     Ok(words)
@@ -182,12 +260,4 @@ fn number(bytes: &mut &[u8], most: usize) -> io::Result<usize> {
         .filter(|&it| it <= most as u64)
         .map(|it: u64| it as usize)
         .ok_or_else(malformed)
-}
-
-fn take<'a>(bytes: &mut &'a [u8], count: usize) -> io::Result<&'a [u8]> {
-    bytes.split_off(..count).ok_or_else(malformed)
-}
-
-fn malformed() -> io::Error {
-    io::Error::other("is malformed")
 }

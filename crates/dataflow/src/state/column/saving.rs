@@ -38,7 +38,7 @@ pub(super) fn save_some<T: Pod>(
             if saving.items.is_empty() {
                 let nothing = Span::new(None, 0);
                 let changes = if is_image { &nothing } else { &*saving.changes };
-                saving.items = saver.items(own, len, changes)?;
+                saving.items = saver.items(own, len, changes, chunk.may_code_numbers())?;
             }
             while let Some(item) = saving.items.pop_if(|_| chunk.room() > 0) {
                 chunk.add(name, segment, is_image, |bytes| bytes.extend(item));
@@ -76,7 +76,7 @@ impl<T: Pod> Saver<'_, T> {
 
     /// What takes one segment from the start of `changes` to the cut, at which the column had `len`
     /// elements. An image is the changes from an empty column.
-    fn items(&self, segment: usize, len: usize, changes: &Span<T>) -> Option<Vec<Vec<u8>>> {
+    fn items(&self, segment: usize, len: usize, changes: &Span<T>, is_coded: bool) -> Option<Vec<Vec<u8>>> {
         let chosen = Chosen::new(segment, len, changes);
         let (indexes, news) = (&chosen.indexes, self.at_cut(segment, &chosen)?);
         let mut olds =
@@ -94,7 +94,7 @@ impl<T: Pod> Saver<'_, T> {
         for (indexes, news) in indexes.chunks(most).zip(news.chunks(most)) {
             let item = Item::between(len, indexes, olds.next().unwrap_or_default(), news);
             if std::mem::take(&mut tells_length) || !item.is_empty() {
-                items.push(item.write());
+                items.push(item.write(is_coded));
             }
         }
         items.reverse();

@@ -8,7 +8,7 @@ use fastrand::Rng;
 use super::pages::PAGE;
 use super::*;
 use crate::state::{Cut, Increment, Retired, Saved, States};
-use crate::{WorkerId, Zeroable};
+use crate::{WorkerId, Zeroable, numbers};
 
 /// Every segment has two pages, and some have three.
 const LARGE: u32 = (2 * SegmentSet::COUNT * PAGE + 5000) as u32;
@@ -47,7 +47,10 @@ impl<T: Pod + Send + Sync> Worker<T> {
 
     /// Adds a chunk, and returns whether it was the last.
     fn save(&self, epoch: u64, chunks: &mut Chain) -> bool {
-        let Saved::Chunk { bytes, last, segments, .. } = self.states.save(Epoch(epoch), 0) else {
+        // A chain then has both layouts, as it does after an upgrade.
+        let format = numbers::SINCE_FORMAT - u32::from((epoch as usize + chunks.len()) % 3 == 1);
+        let saved = self.states.save_in_format(Epoch(epoch), 0, format);
+        let Saved::Chunk { bytes, last, segments, .. } = saved else {
             panic!("the cut was given up");
         };
         assert!(bytes.len() < 130 << 10);
@@ -308,10 +311,37 @@ fn a_checkpoint_of_another_type_or_cut_short_is_refused() {
     let error = Worker::<u32>::new(1).restore(&chain).err().unwrap().to_string();
     assert!(error.contains("column `column` has elements of 8 bytes, and not 4"), "{error}");
 
-    let item = Item::<u64>::between(20, &[3, 19], &[], &[7, u64::MAX]).write();
     let read = |segment, mut bytes: &[u8]| Item::<u64>::read(segment, &mut bytes).is_ok();
-    assert!(read(0, &item) && !read(1, &item));
-    assert!((0..item.len()).all(|end| !read(0, &item[..end])));
+    for is_coded in [false, true] {
+        let item = Item::<u64>::between(20, &[3, 19], &[], &[7, u64::MAX]).write(is_coded);
+        assert!(read(0, &item) && !read(1, &item));
+        assert!((0..item.len()).all(|end| !read(0, &item[..end])));
+    }
+}
+
+#[test]
+fn a_save_in_format_19_has_the_layout_of_that_release() {
+    let (worker, _) = Worker::<u64>::saved(0);
+    worker.column.lock().push_zeros(3);
+    worker.column.lock().push(0x0102);
+    worker.cut(0, 1, SegmentSet::NONE);
+    let Saved::Chunk { bytes, .. } = worker.states.save_in_format(Epoch(1), 0, 19) else {
+        panic!("the cut was given up");
+    };
+    assert!(bytes[4..].starts_with(&[8, 4, 1, 3, 1, 2, 2, 1, 0]));
+}
+
+#[test]
+fn a_word_that_repeats_another_or_its_index_takes_next_to_nothing() {
+    let ((worker, _), random) = (Worker::<[u32; 3]>::saved(0), &mut Rng::with_seed(1));
+    for index in 0..PAGE as u32 {
+        let any = random.u32(1..);
+        worker.column.lock().push([any, index + 1, any]);
+    }
+    worker.cuts.make(Cut::full(Epoch(2)));
+    let chain = worker.save_all(2);
+    assert!(bytes_of(&chain) < 4 * PAGE + 200, "{}", bytes_of(&chain));
+    assert!(Worker::new(3).restore(&chain).unwrap().holds(&worker.column.lock()));
 }
 
 #[test]
