@@ -89,8 +89,17 @@ impl Budget {
 
     /// Whether so many more bytes may be started now. The `least` may always be under way.
     pub fn has_room(&self, bytes: usize, within: Duration, least: usize) -> bool {
-        let in_flight = self.bytes_in_flight();
-        in_flight == 0 || in_flight + bytes <= self.allowance(within).max(least)
+        self.bytes_in_flight() == 0 || self.has_room_with(bytes, within, (least, 0))
+    }
+
+    /// Whether they fit even so, if some are `waiting` elsewhere than in a queue that they have made.
+    pub fn has_room_with(
+        &self,
+        bytes: usize,
+        within: Duration,
+        (least, waiting): (usize, usize),
+    ) -> bool {
+        self.bytes_in_flight() + bytes <= self.allowance(within).max(least) + waiting
     }
 }
 

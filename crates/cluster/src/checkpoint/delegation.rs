@@ -67,18 +67,25 @@ impl Delegation {
         }
     }
 
-    /// Whether another blob may be started beyond the budget, while so many are `on_their_way`.
-    pub fn has_room(&self, on_their_way: usize) -> bool {
-        on_their_way < ALWAYS_ON_THEIR_WAY && self.least_busy().is_some()
+    /// How many blobs may be on their way besides those that the budget allows. That goes by the speed so far, so
+    /// it would not grow by itself on a machine whose round trips are long.
+    pub fn blobs_beyond_the_budget(&self) -> usize {
+        self.least_busy().map_or(0, |_| ALWAYS_ON_THEIR_WAY)
     }
 
-    /// Whether the next blob had better wait for a delegate than be coded here.
-    pub fn is_full(&self) -> bool {
-        self.delegates.len() >= ENOUGH_DELEGATES && self.least_busy().is_none()
+    /// Whether the next blob had better wait for a delegate than be coded here, with so many `ahead` of it.
+    pub fn is_full(&self, ahead: usize) -> bool {
+        let loads = self.delegates.iter().map(|it| self.load(it));
+        let free: usize = loads.map(|it| MOST_FOR_ONE_DELEGATE.saturating_sub(it)).sum();
+        self.delegates.len() >= ENOUGH_DELEGATES && free <= ahead
+    }
+
+    fn load(&self, delegate: &NodeId) -> usize {
+        self.sent.values().filter(|it| it.0 == *delegate).count()
     }
 
     fn least_busy(&self) -> Option<NodeId> {
-        let load = |delegate: &NodeId| self.sent.values().filter(|it| it.0 == *delegate).count();
+        let load = |delegate: &NodeId| self.load(delegate);
         let in_turn =
             self.delegates.iter().cycle().skip(self.count as usize % self.delegates.len().max(1));
         let delegate = in_turn.take(self.delegates.len()).copied().min_by_key(load);

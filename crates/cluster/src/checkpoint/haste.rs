@@ -12,11 +12,19 @@ use crate::timing::{LONGEST_QUEUE, SHORTEST_QUEUE};
 /// The shares of the limit on unsaved work at which the queue is shortest, and longest.
 pub(super) const PRESSED_FROM: f64 = 0.25;
 pub(super) const HURRIED_FROM: f64 = 0.75;
+const MOST_TAKERS: usize = 4;
 
 /// The queue that a checkpoint may keep outside the idle window, at this share of the limit.
 pub(crate) fn queue_at(share_of_limit: f64) -> Option<Duration> {
     let part = (share_of_limit - PRESSED_FROM) / (HURRIED_FROM - PRESSED_FROM);
     (part > 0.0).then(|| SHORTEST_QUEUE + (LONGEST_QUEUE - SHORTEST_QUEUE).mul_f64(part.min(1.0)))
+}
+
+/// From how many of its workers a member takes chunks at once, with such a `queue`. On a busy machine one thread gets
+/// about a third of a core, which packs less than the job changes at its peak.
+pub(super) fn takers(queue: Option<Duration>) -> usize {
+    let part = queue.map_or(0.0, |it| it.div_duration_f64(LONGEST_QUEUE));
+    1 + (part * (MOST_TAKERS - 1) as f64).round() as usize
 }
 
 #[cfg(test)]

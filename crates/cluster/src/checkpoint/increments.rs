@@ -12,7 +12,7 @@ use super::budget::LEAST_BYTES;
 use super::cost::{saved_bytes, state_bytes};
 use super::haste::HURRIED_FROM;
 use crate::context::Context;
-use crate::timing::{LONGEST_RESTORE, SLOW_INCREMENT};
+use crate::timing::{LONGEST_RESTORE, SLOW_INCREMENT, USUAL_PERIOD};
 
 /// A restore reads a chunk of each increment for each worker, and this keeps them to 64.
 const FEWEST_SEGMENTS: u64 = 2;
@@ -27,6 +27,9 @@ const LEAST_CHANGES_PER_INPUT: u64 = 2;
 const LEAST_INPUT_ONE_IN: u64 = 128;
 /// With less input, one part in so many of the replay's budget is the least work that is worth one.
 const LEAST_WORK_ONE_IN: u32 = 6;
+/// Each cut saves its last epoch's journal, and the busiest words, once more. So an increment of one epoch has twice the
+/// bytes for a change that one of so many has. Epochs that are longer than usual count by their time.
+const FEWEST_EPOCHS: u32 = 6;
 /// So many epochs without input are no mere pause in it.
 const FEWEST_IDLE_EPOCHS: u64 = 16;
 /// A chain exceeds its state by at most one part in so many of the spare room on the disks.
@@ -51,6 +54,8 @@ pub(super) struct Increments {
     growth: Growth,
     /// The checkpoint that is being saved, when its epoch closed, and whether it is an increment.
     saving: Option<(Cut, Duration, bool)>,
+    /// When the latest one's epoch closed.
+    cut_at: Option<Duration>,
     /// How long the last increment took from then to its seal.
     took: Duration,
     /// The epochs that the latest one covers, and their input.
@@ -100,7 +105,7 @@ impl Increments {
                 self.epochs = cut.epoch.next().0 - cx.state().first_epoch().0;
                 self.input_bytes = cx.state().retained_batch_bytes() - later;
             }
-            self.saving = Some((cut, cx.now, is_increment));
+            (self.saving, self.cut_at) = (Some((cut, cx.now, is_increment)), Some(cx.now));
         }
     }
 
@@ -111,6 +116,12 @@ impl Increments {
 
     /// What the unsaved epochs must have cost before an increment is worth saving.
     pub fn work_worth_saving(&self, cx: &Context) -> Duration {
+        let most = cx.config.checkpoints.replay_budget;
+        let epochs = cx.state().open_epoch().next().0 - cx.state().first_epoch().0;
+        let is_recent = self.cut_at.is_some_and(|at| cx.now < at + USUAL_PERIOD * FEWEST_EPOCHS);
+        if is_recent && epochs < FEWEST_EPOCHS.into() {
+            return most;
+        }
         // Much of an epoch's work is done before its close, where only the size of its input shows it.
         let least_images = state_bytes(cx) * FEWEST_SEGMENTS / SegmentSet::COUNT as u64;
         let worth_images = (least_images as f64 * self.target_excess(cx)) as u64;
@@ -123,7 +134,6 @@ impl Increments {
         if cx.state().retained_batch_bytes() >= enough {
             return Duration::ZERO;
         }
-        let most = cx.config.checkpoints.replay_budget;
         (self.took / COST_ONE_IN).clamp(most / LEAST_WORK_ONE_IN, most)
     }
 

@@ -4,7 +4,7 @@
 //! depends on its [haste](super::haste), and the [`Budget`] turns that into bytes. A checkpoint that is
 //! making progress is never given up, however slow it is.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use tidewater_dataflow::{Increment, Saved};
@@ -14,6 +14,7 @@ use tidewater_progress::WorkerId;
 use super::budget::{Budget, LEAST_BYTES};
 use super::cost::{self, SavePlan};
 use super::delegation::{Delegates, Delegation};
+use super::haste::takers;
 use crate::announce::Announcer;
 use crate::builds::{is_seal_put_off, may_strand_old_build};
 use crate::context::{Context, Waiter};
@@ -80,9 +81,9 @@ pub(crate) struct Saver {
     pub frees_room: bool,
     /// The workers with more to save, and the index of each one's next chunk.
     unsaved: VecDeque<(WorkerId, u32)>,
-    /// Whether a task is taking a chunk from the first of them.
-    is_taking: bool,
-    /// For how long it has been, with no busy worker to wait for, and when that was counted.
+    /// Those of them from which a task is taking a chunk.
+    taking: BTreeSet<WorkerId>,
+    /// For how long no task has given one, with no busy worker to wait for, and when that was counted.
     taking_for: Duration,
     advanced_at: Duration,
     /// Whether this member got stuck in its last save.
@@ -140,7 +141,7 @@ impl Saver {
             is_hurried: false,
             frees_room: false,
             unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),
-            is_taking: false,
+            taking: BTreeSet::new(),
             taking_for: Duration::ZERO,
             advanced_at: cx.now,
             follows_failure: cx.has_failed_to_save,
@@ -256,7 +257,7 @@ impl Saver {
             self.progressed_at = self.progressed_at.max(sure_at);
         }
         let elapsed = cx.now - std::mem::replace(&mut self.advanced_at, cx.now);
-        if self.is_taking && handle.engine.busy_workers() == 0 {
+        if !self.taking.is_empty() && handle.engine.busy_workers() == 0 {
             self.taking_for += elapsed.min(PAUSE);
         }
         let gets_no_chunk = self.timeout.is_some_and(|it| self.taking_for > it);
@@ -289,21 +290,27 @@ impl Saver {
             (self.budget.allowance(time) / CHUNKS_PER_BUDGET).max(least).min(full_bytes);
         let least_window = cx.config.checkpoints.least_window_bytes;
         let packed_bytes = (max_bytes as f64 * self.packed_share) as usize;
-        if let Some(&(worker, _)) = self.unsaved.front()
-            && !self.is_taking
-            && (self.budget.has_room(packed_bytes, time, least_window)
-                || self.delegation.has_room(self.storing.len()))
-            && !self.delegation.is_full()
-            && self.storing.len() < MAX_STORING
-            && cx.ledger.pending_chunk_bytes() < MAX_SENDING * full_bytes
+        let has_room = |saver: &Saver| {
+            let (taking, more) = (saver.taking.len(), saver.delegation.blobs_beyond_the_budget());
+            let window = (least_window, more * packed_bytes);
+            (saver.budget.has_room_with((taking + 1) * packed_bytes, time, window)
+                || saver.storing.len() + taking < more.max(1))
+                && !saver.delegation.is_full(taking)
+                && saver.storing.len() + taking < MAX_STORING
+        };
+        while let Some(&(worker, _)) = self.unsaved.iter().find(|it| !self.taking.contains(&it.0))
+            && self.taking.len() < takers(self.queue)
+            && has_room(self)
+            && cx.ledger.pending_chunk_bytes() + self.taking.len() * full_bytes
+                < MAX_SENDING * full_bytes
         {
             let fragment_bytes = match cx.ledger.grid().is_sparse() {
                 true => RELAYED_FRAGMENT_BYTES,
                 false => SHARED_FRAGMENT_BYTES,
             };
             let shared = SHARED_BLOB_BYTES.max(fragment_bytes * cost::fragments_per_chunk(cx));
-            (self.is_taking, self.blob_bytes) = (true, max_bytes.min(shared));
-            self.asked_bytes = max_bytes;
+            (self.asked_bytes, self.blob_bytes) = (max_bytes, max_bytes.min(shared));
+            self.taking.insert(worker);
             let format = cx.state().format();
             cx.run(Work::Save { handle: handle.clone(), cut, worker, max_bytes, format });
         }
@@ -311,12 +318,15 @@ impl Saver {
 
     /// A task has taken a chunk from `worker`, or has failed to.
     pub fn taken(&mut self, cx: &mut Context, worker: WorkerId, saved: Saved) {
-        (self.is_taking, self.taking_for) = (false, Duration::ZERO);
+        self.taking.remove(&worker);
+        self.taking_for = Duration::ZERO;
         match saved {
             Saved::NotYet => self.not_before = cx.now + cx.timings.tick / 5,
             Saved::Abandoned => self.is_giving_up = true,
             Saved::Chunk { bytes, last, segments, change_bytes } => {
-                let (_, index) = self.unsaved.pop_front().expect("the chunk was asked for");
+                let place = self.unsaved.iter().position(|it| it.0 == worker);
+                let asked = place.and_then(|it| self.unsaved.remove(it));
+                let (_, index) = asked.expect("the chunk was asked for");
                 if !last {
                     self.packed_share = (bytes.len() as f64 / self.asked_bytes as f64).min(1.0);
                     // Taking turns keeps any one worker's lock from being taken twice running.

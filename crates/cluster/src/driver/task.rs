@@ -103,7 +103,8 @@ impl Task {
             }
             Work::Save { handle, cut, worker, max_bytes, format } => {
                 or_fail(&handle.engine, || {
-                    let mut saved = handle.engine.save_in_format(worker, cut.epoch, max_bytes, format);
+                    let mut saved =
+                        handle.engine.save_in_format(worker, cut.epoch, max_bytes, format);
                     if let Saved::Chunk { bytes, change_bytes, .. } = &mut saved {
                         check_size("a value of a saved state", bytes.len())?;
                         let packed = bytes.len().max(1);

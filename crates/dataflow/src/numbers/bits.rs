@@ -1,4 +1,6 @@
 //! Numbers of any width, end to end, with the lowest bit first.
+//!
+//! Nothing here can wrap, and the checks for that would be a third of the work.
 
 /// A wider number could lie in nine bytes, so it goes in two halves.
 const WIDEST_AT_ONCE: u32 = 56;
@@ -29,9 +31,10 @@ impl BitWriter {
 
     #[inline(always)]
     fn put_at_once(&mut self, number: u64, width: u32) {
-        let (word, filled) = (self.pending | number << self.filled, self.filled + width);
-        self.bytes[self.at..self.at + 8].copy_from_slice(&word.to_le_bytes());
-        self.at += filled as usize / 8;
+        let (word, filled) =
+            (self.pending | number.wrapping_shl(self.filled), self.filled.wrapping_add(width));
+        *self.bytes[self.at..].first_chunk_mut().expect("it has room") = word.to_le_bytes();
+        self.at = self.at.wrapping_add(filled as usize / 8);
         (self.pending, self.filled) = (word >> (filled & 56), filled % 8);
     }
 
@@ -66,8 +69,8 @@ impl<'a> BitReader<'a> {
             Some(word) => u64::from_le_bytes(word.try_into().expect("that is a word")),
             None => last_word(bytes, at),
         };
-        let number = word >> (self.bit % 8) & !(u64::MAX << width);
-        self.bit += width as usize;
+        let number = word >> (self.bit % 8) & !u64::MAX.wrapping_shl(width);
+        self.bit = self.bit.wrapping_add(width as usize);
         number
     }
 

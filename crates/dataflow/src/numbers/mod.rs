@@ -17,7 +17,9 @@ pub(crate) mod symbols;
 #[cfg(test)]
 mod tests;
 
+use std::hint::select_unpredictable;
 use std::io;
+use std::iter::{repeat_n, zip};
 
 use tidewater_progress::varint;
 
@@ -40,14 +42,33 @@ const LEAST_GAIN: u32 = 2;
 const TOKEN_BITS: u32 = 2;
 const SAMPLES: usize = 32;
 
-/// Appends up to [`LONGEST`] `numbers`, each of which may be near its hint. The reader must know how many they are.
+/// Appends up to [`LONGEST`] `numbers`. The reader must know how many they are, and have the same `hints`. There is one
+/// for each number, or none.
 pub fn write(numbers: &[u64], hints: &[u64], bytes: &mut Vec<u8>) {
-    assert!(numbers.len() <= LONGEST && hints.len() == numbers.len(), "each number has a hint");
+    assert!(numbers.len() <= LONGEST, "a list is short");
+    assert!(hints.is_empty() || hints.len() == numbers.len(), "each number has a hint");
     let (start, widest) = (bytes.len(), width(numbers.iter().fold(0, |all, it| all | it)));
-    let sampled = samples(numbers.len()).filter(|&at| at > 0);
-    let cost = |at: usize| i64::from(nearest(numbers[at], numbers[at - 1], hints[at]).1 + TOKEN_BITS);
-    if sampled.map(|at| i64::from(widest) - cost(at)).sum::<i64>() > 0 {
-        write_tokens(numbers, hints, bytes);
+    let sampled = samples(numbers.len()).skip(1);
+    let cost = |by_last: bool, by_hint: bool| -> u32 {
+        let of = |at: usize| {
+            let hint = hints.get(at).copied().filter(|_| by_hint);
+            nearest(numbers[at], by_last.then(|| numbers[at - 1]), hint).1
+        };
+        sampled.clone().map(of).sum()
+    };
+    let (count, best) = (sampled.clone().count() as u32, cost(true, true));
+    if best + count * TOKEN_BITS < count * widest {
+        // A guess that spares under a bit for each number is not worth its time.
+        match (cost(false, false) < best + count, cost(true, false) < best + count) {
+            (true, _) => write_tokens(numbers.iter().map(|&it| (it, None)), widest, false, bytes),
+            (_, true) => write_tokens(numbers.iter().map(|&it| (it, None)), widest, true, bytes),
+            _ => write_tokens(
+                zip(numbers, hints).map(|it| (*it.0, Some(*it.1))),
+                widest,
+                true,
+                bytes,
+            ),
+        }
         if 8 * (bytes.len() - start) < numbers.len() * widest as usize {
             return;
         }
@@ -55,22 +76,31 @@ pub fn write(numbers: &[u64], hints: &[u64], bytes: &mut Vec<u8>) {
     }
     bytes.push(widest as u8);
     let mut bits = BitWriter::new(numbers.len(), widest);
-    numbers.iter().for_each(|&it| bits.put(it, widest));
+    match widest {
+        0 => {}
+        32 => bytes.extend(numbers.iter().flat_map(|&it| (it as u32).to_le_bytes())),
+        64 => bytes.extend(numbers.iter().flat_map(|it| it.to_le_bytes())),
+        _ => numbers.iter().for_each(|&it| bits.put(it, widest)),
+    }
     bytes.extend_from_slice(bits.finish());
 }
 
-/// Takes a list from the front of `bytes`, and puts each number in the place of its hint.
-pub fn read(bytes: &mut &[u8], hints: &mut [u64]) -> io::Result<()> {
-    match *bytes.split_off_first().ok_or_else(malformed)? {
-        TOKENS => read_tokens(bytes, hints),
-        widest @ ..=64 => {
-            let length = (hints.len() * usize::from(widest)).div_ceil(8);
-            let mut bits = BitReader::new(take(bytes, length)?);
-            hints.iter_mut().for_each(|it| *it = bits.take(widest.into()));
-            Ok(())
-        }
-        _ => Err(malformed()),
-    }
+/// Takes a list of `count` numbers from the front of `bytes`.
+pub fn read(bytes: &mut &[u8], count: usize, hints: &[u64]) -> io::Result<Vec<u64>> {
+    let widest = match take(bytes, 1)?[0] {
+        TOKENS if hints.is_empty() => return read_tokens(bytes, repeat_n(0, count)),
+        TOKENS => return read_tokens(bytes, hints[..count].iter().copied()),
+        widest @ ..=64 => widest,
+        _ => return Err(malformed()),
+    };
+    let bytes = take(bytes, (count * usize::from(widest)).div_ceil(8))?;
+    let mut bits = BitReader::new(bytes);
+    Ok(match widest {
+        0 => vec![0; count],
+        32 => bytes.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it).into()).collect(),
+        64 => bytes.as_chunks().0.iter().map(|&it| u64::from_le_bytes(it)).collect(),
+        _ => (0..count).map(|_| bits.take(widest.into())).collect(),
+    })
 }
 
 /// A few places, spread over a list of so many.
@@ -79,8 +109,9 @@ pub(crate) fn samples(count: usize) -> impl Iterator<Item = usize> + Clone {
 }
 
 /// About how many bits `number` takes, with such a `hint`.
-pub(crate) fn cost(number: u64, hint: u64) -> u32 {
-    nearest(number, 0, hint).1
+pub(crate) fn cost(number: u64, hint: Option<u64>) -> u32 {
+    // A hint that spares under a bit for each number is not worth its time.
+    nearest(number, None, hint).1 + u32::from(hint.is_some())
 }
 
 #[inline(always)]
@@ -90,26 +121,33 @@ fn width(number: u64) -> u32 {
 
 /// The first token of the best kind, and the distance's width and the distance.
 #[inline(always)]
-fn nearest(number: u64, last: u64, hint: u64) -> (u8, u32, u64) {
-    use std::hint::select_unpredictable as select;
-    let near = |guess: u64, first: u8| {
-        (first + NEAR_WIDTHS * u8::from(number < guess), number.abs_diff(guess))
+fn nearest(number: u64, last: Option<u64>, hint: Option<u64>) -> (u8, u32, u64) {
+    let better = |best: (u8, u64), guess: Option<u64>, first: u8| {
+        let Some(guess) = guess else { return best };
+        let first = select_unpredictable(number < guess, first + NEAR_WIDTHS, first);
+        let bound = (best.1 >> LEAST_GAIN).min(1 << (NEAR_WIDTHS - 1));
+        select_unpredictable(number.abs_diff(guess) < bound, (first, number.abs_diff(guess)), best)
     };
-    let (by_last, by_hint) = (near(last, FIRST_NEAR), near(hint, FIRST_NEAR + 2 * NEAR_WIDTHS));
-    let near = select(by_hint.1 < by_last.1 >> LEAST_GAIN, by_hint, by_last);
-    let is_near = near.1 < (number >> LEAST_GAIN).min(1 << (NEAR_WIDTHS - 1));
-    let (first, distance) = select(is_near, near, (0, number));
+    let best = better((0, number), last, FIRST_NEAR);
+    let (first, distance) = better(best, hint, FIRST_NEAR + 2 * NEAR_WIDTHS);
     (first, width(distance), distance)
 }
 
-fn write_tokens(numbers: &[u64], hints: &[u64], bytes: &mut Vec<u8>) {
+/// Each number may come with its hint, and has at most the `widest` bits.
+#[inline(always)]
+fn write_tokens(
+    numbers: impl ExactSizeIterator<Item = (u64, Option<u64>)>,
+    widest: u32,
+    is_by_last: bool,
+    bytes: &mut Vec<u8>,
+) {
     let (mut tokens, mut last) = (vec![0; numbers.len()], 0);
-    let mut bits = BitWriter::new(numbers.len(), u64::BITS);
-    for ((token, &number), &hint) in tokens.iter_mut().zip(numbers).zip(hints) {
-        let (first, width, distance) = nearest(number, last, hint);
-        let told = width.saturating_sub(1);
-        bits.put(distance & !(1 << told), told);
-        (*token, last) = (first + width as u8, number);
+    let mut bits = BitWriter::new(numbers.len(), widest);
+    for (token, (number, hint)) in zip(&mut tokens, numbers) {
+        let (first, width, distance) = nearest(number, is_by_last.then_some(last), hint);
+        (*token, last) = (first.wrapping_add(width as u8), number);
+        let Meaning { highest_bit, told, .. } = MEANINGS[usize::from(*token)];
+        bits.put(distance ^ highest_bit, told.into());
     }
     bytes.push(TOKENS);
     symbols::write(&tokens, bytes);
@@ -147,18 +185,23 @@ static MEANINGS: [Meaning; 256] = {
     all
 };
 
-fn read_tokens(bytes: &mut &[u8], hints: &mut [u64]) -> io::Result<()> {
+fn read_tokens(
+    bytes: &mut &[u8],
+    hints: impl ExactSizeIterator<Item = u64>,
+) -> io::Result<Vec<u64>> {
     let tokens = symbols::read(bytes, hints.len())?;
     let length = varint::take(bytes).ok_or_else(malformed)?;
     let (mut bits, mut last) = (BitReader::new(take(bytes, length)?), 0);
-    for (place, token) in hints.iter_mut().zip(tokens) {
-        let Meaning { highest_bit, told, of_last, of_hint, is_below } = MEANINGS[usize::from(token)];
+    let mut numbers = vec![0; tokens.len()];
+    for (number, (&token, hint)) in zip(&mut numbers, zip(&tokens, hints)) {
+        let Meaning { highest_bit, told, of_last, of_hint, is_below } =
+            MEANINGS[usize::from(token)];
         let distance = highest_bit | bits.take(told.into());
         let step = (distance ^ is_below as u64).wrapping_sub(is_below as u64);
-        last = (last & of_last as u64 | *place & of_hint as u64).wrapping_add(step);
-        *place = last;
+        last = (last & of_last as u64 | hint & of_hint as u64).wrapping_add(step);
+        *number = last;
     }
-    bits.has_ended().then_some(()).ok_or_else(malformed)
+    bits.has_ended().then_some(numbers).ok_or_else(malformed)
 }
 
 pub(crate) fn take<'a>(bytes: &mut &'a [u8], count: usize) -> io::Result<&'a [u8]> {

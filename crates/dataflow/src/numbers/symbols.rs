@@ -11,6 +11,7 @@
 //! words   = the state of each lane (u32), and then what the lanes take in as they run low (u16)
 //! ```
 
+use std::hint::select_unpredictable;
 use std::io;
 
 use tidewater_progress::varint;
@@ -72,19 +73,25 @@ pub(crate) fn read(bytes: &mut &[u8], count: usize) -> io::Result<Vec<u8>> {
 }
 
 fn write_coded(symbols: &[u8], bytes: &mut Vec<u8>) {
-    let mut counts = [0u16; 256];
-    symbols.iter().for_each(|&it| counts[usize::from(it)] += 1);
-    let classes = counts.map(|it| (u16::BITS - it.leading_zeros()) as u8);
+    let classes = classes_of(symbols);
     let shares = shares(&classes).expect("the list has symbols");
+    // A product is quicker than a quotient, and exact for every state that is not full.
+    let mut inverses = [0; 256];
+    for (inverse, share) in inverses.iter_mut().zip(&shares).filter(|it| it.1.size > 0) {
+        *inverse = (1u64 << (u32::BITS + PRECISION)).div_ceil(share.size.into());
+    }
     // The reader goes forwards, so the writer goes backwards. A symbol gives out one word at most.
     let (mut words, mut first) = (vec![[0; 2]; symbols.len() + 1], symbols.len() + 1);
     let mut put = |state: &mut u32, symbol: u8| {
         let Share { start, size } = shares[usize::from(symbol)];
         let is_full = *state >> (u32::BITS - PRECISION) >= u32::from(size);
-        words[first - 1] = (*state as u16).to_le_bytes();
-        first -= usize::from(is_full);
-        let kept = *state >> (16 * u32::from(is_full));
-        *state = ((kept / u32::from(size)) << PRECISION) + kept % u32::from(size) + u32::from(start);
+        words[first.wrapping_sub(1)] = (*state as u16).to_le_bytes();
+        first = first.wrapping_sub(is_full.into());
+        let kept = select_unpredictable(is_full, *state >> 16, *state);
+        let wholes =
+            u64::from(kept).wrapping_mul(inverses[usize::from(symbol)]) >> (u32::BITS + PRECISION);
+        let others = (wholes as u32).wrapping_mul(WHOLE.wrapping_sub(size.into()));
+        *state = kept.wrapping_add(start.into()).wrapping_add(others);
     };
     let (mut states, (rounds, rest)) = ([LOW; LANES], symbols.as_chunks::<LANES>());
     (0..rest.len()).rev().for_each(|lane| put(&mut states[lane], rest[lane]));
@@ -105,15 +112,17 @@ fn read_coded(bytes: &mut &[u8], count: usize) -> Option<Vec<u8>> {
         owners[start.into()..(start + size).into()].fill(symbol);
     }
     let (states, words) = take_counted(bytes)?.split_at_checked(4 * LANES)?;
-    let mut states: [u32; LANES] = std::array::from_fn(|it| u32::from_le_bytes(states.as_chunks().0[it]));
-    let (words, mut next) = (words.as_chunks().0, 0);
+    let mut states: [u32; LANES] =
+        std::array::from_fn(|it| u32::from_le_bytes(states.as_chunks().0[it]));
+    let (words, mut next) = (words.as_chunks().0, 0usize);
     let mut take = |state: &mut u32| {
         let symbol = owners[(*state % WHOLE) as usize];
         let Share { start, size } = shares[usize::from(symbol)];
-        let rest = u32::from(size) * (*state >> PRECISION) + (*state % WHOLE - u32::from(start));
+        let rest = (u32::from(size).wrapping_mul(*state >> PRECISION))
+            .wrapping_add((*state % WHOLE).wrapping_sub(start.into()));
         let word = words.get(next).map_or(0, |&it| u16::from_le_bytes(it));
-        *state = std::hint::select_unpredictable(rest < LOW, rest << 16 | u32::from(word), rest);
-        next += usize::from(rest < LOW);
+        *state = select_unpredictable(rest < LOW, rest << 16 | u32::from(word), rest);
+        next = next.wrapping_add(usize::from(rest < LOW));
         symbol
     };
     let mut symbols = vec![0; count];
@@ -123,6 +132,21 @@ fn read_coded(bytes: &mut &[u8], count: usize) -> Option<Vec<u8>> {
     }
     (0..rest.len()).for_each(|lane| rest[lane] = take(&mut states[lane]));
     (states == [LOW; LANES] && next == words.len()).then_some(symbols)
+}
+
+fn classes_of(symbols: &[u8]) -> Classes {
+    // With one count for each symbol, a frequent one would wait for its own last write.
+    let mut counts = [[0u16; 256]; LANES];
+    let mut count = |round: &[u8]| {
+        for (counts, &symbol) in counts.iter_mut().zip(round) {
+            counts[usize::from(symbol)] = counts[usize::from(symbol)].wrapping_add(1);
+        }
+    };
+    let (rounds, rest) = symbols.as_chunks::<LANES>();
+    rounds.iter().for_each(|round| count(round));
+    count(rest);
+    let sum = |symbol: usize| counts.iter().fold(0u16, |sum, it| sum.wrapping_add(it[symbol]));
+    std::array::from_fn(|symbol| (u16::BITS - sum(symbol).leading_zeros()) as u8)
 }
 
 /// Each symbol that occurs gets one part, and the rest are dealt by class. The most frequent gets what is left over.

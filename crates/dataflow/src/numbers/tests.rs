@@ -29,20 +29,23 @@ fn any_list(random: &mut Rng) -> (Vec<u64>, Vec<u64>) {
         };
         last
     });
-    (numbers.collect(), hints)
+    let numbers = numbers.collect();
+    (numbers, if random.u8(..4) == 0 { Vec::new() } else { hints })
 }
 
 #[test]
 fn any_list_comes_back_and_never_takes_more_than_in_one_width() {
     for seed in 0..600 {
-        let (numbers, mut hints) = any_list(&mut Rng::with_seed(seed));
+        let (numbers, hints) = any_list(&mut Rng::with_seed(seed));
         let mut bytes = written(&numbers, &hints);
         let widest = width(numbers.iter().copied().max().unwrap_or(0)) as usize;
         assert!(bytes.len() <= 1 + (numbers.len() * widest).div_ceil(8), "{seed}");
         bytes.push(7);
         let mut rest = &bytes[..];
-        read(&mut rest, &mut hints).unwrap();
-        assert!(hints == numbers && rest == [7], "{seed}");
+        assert!(
+            read(&mut rest, numbers.len(), &hints).unwrap() == numbers && rest == [7],
+            "{seed}"
+        );
     }
 }
 
@@ -81,15 +84,15 @@ fn a_list_takes_under_half_a_bit_for_each_number_beyond_its_information() {
 fn a_list_that_is_cut_short_is_refused_and_no_damage_causes_a_panic() {
     for seed in 0..300 {
         let random = &mut Rng::with_seed(seed);
-        let (numbers, mut hints) = any_list(random);
+        let (numbers, hints) = any_list(random);
         let mut bytes = written(&numbers, &hints);
         for end in [bytes.len() - 1, random.usize(..bytes.len())] {
-            assert!(read(&mut &bytes[..end], &mut hints).is_err(), "{seed}");
+            assert!(read(&mut &bytes[..end], numbers.len(), &hints).is_err(), "{seed}");
         }
         for _ in 0..4 {
             let at = random.usize(..bytes.len().min(100));
             bytes[at] = random.u8(..);
-            _ = read(&mut &bytes[..], &mut hints);
+            _ = read(&mut &bytes[..], numbers.len(), &hints);
         }
     }
 }

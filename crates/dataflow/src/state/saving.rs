@@ -210,7 +210,10 @@ impl<K: Record + Eq, V: Record> Saving<K, V> {
             {
                 let entries = vec![undoing.copy(segments[segment].entry_mut(position))];
                 let (undoing, coded_pack) = (Some(undoing), None);
-                return (self.next, Some(Deferred { entries, segment, is_image, undoing, coded_pack }));
+                return (
+                    self.next,
+                    Some(Deferred { entries, segment, is_image, undoing, coded_pack }),
+                );
             }
             if self.encoder.is_slow && unsaved.removed.is_empty() {
                 let (undoing, coded_pack) = (None, self.encoder.coded_pack);
@@ -218,7 +221,10 @@ impl<K: Record + Eq, V: Record> Saving<K, V> {
                     Some(_) => Vec::from_iter(unsaved.take_clone(&segments[segment])),
                     None => unsaved.take_clones(&segments[segment], chunk.room().min(COLD_BYTES)),
                 };
-                return (self.next, Some(Deferred { entries, segment, is_image, undoing, coded_pack }));
+                return (
+                    self.next,
+                    Some(Deferred { entries, segment, is_image, undoing, coded_pack }),
+                );
             }
             chunk.add(name, segment, is_image, |bytes| {
                 let enough = bytes.len() + room;

@@ -42,7 +42,7 @@ impl<const N: usize> BorshSerialize for Coded<'_, N> {
         (table.rows | CODED, table.columns.each_ref().map(|it| it.bits)).serialize(writer)?;
         for start in (0..table.len()).step_by(CODED_ROWS) {
             let rows = start..table.len().min(start + CODED_ROWS);
-            let mut hints = vec![0; rows.len()];
+            let mut hints = Vec::new();
             bytes.clear();
             for (at, Column { bits, bytes: column }) in table.columns.iter().enumerate() {
                 let list = Vec::from_iter(rows.clone().map(|row| read(column, *bits, row)));
@@ -68,10 +68,9 @@ impl<const N: usize> BorshDeserialize for Table<N> {
         let mut writers = widths.map(|it| Writer::new(rows, u64::MAX >> (64 - it)));
         for start in (0..rows).step_by(CODED_ROWS) {
             let bytes = Vec::<u8>::deserialize_reader(reader)?;
-            let (mut bytes, mut hints) = (&bytes[..], vec![0; CODED_ROWS.min(rows - start)]);
+            let (mut bytes, mut hints) = (&bytes[..], Vec::new());
             for (at, writer) in writers.iter_mut().enumerate() {
-                let mut list = hints.clone();
-                numbers::read(&mut bytes, &mut list)?;
+                let list = numbers::read(&mut bytes, CODED_ROWS.min(rows - start), &hints)?;
                 list.iter().for_each(|&it| writer.push(it));
                 hints = if at == 0 { list } else { hints };
             }
@@ -181,7 +180,9 @@ mod tests {
     #[test]
     fn a_table_gives_back_numbers_of_every_width() {
         let mut random = fastrand::Rng::with_seed(0);
-        for (bits, count) in (0..=64).flat_map(|bits| [0, 1, 64, 131, CODED_ROWS + 1].map(|it| (bits, it))) {
+        for (bits, count) in
+            (0..=64).flat_map(|bits| [0, 1, 64, 131, CODED_ROWS + 1].map(|it| (bits, it)))
+        {
             let most = u64::MAX.checked_shr(64 - bits).unwrap_or(0);
             let mut rows = Vec::from_iter((0..count).map(|_| [random.u64(..=most), most]));
             rows.sort_unstable();

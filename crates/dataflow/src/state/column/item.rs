@@ -28,8 +28,11 @@ use crate::numbers::{self, malformed, symbols, take};
 
 /// It is added to the size of a coded item's elements, so that earlier releases refuse it.
 const CODED: usize = 1 << 20;
+/// Where a field's hints are: nowhere, in the elements' indexes, or so many words back as a greater number exceeds that.
+const NO_HINTS: usize = 0;
+const BY_INDEX: usize = 1;
 /// The writer looks for hints among so many of the words before a field's.
-const FURTHEST_HINT: usize = 4;
+const FURTHEST_HINT: usize = 3;
 
 /// So many elements make an item of under 64 KiB, and are quickly copied. Stored checkpoints depend on it.
 pub(super) fn most_elements<T>() -> usize {
@@ -98,7 +101,7 @@ impl<T: Pod> Item<T> {
         let positions = self.indexes.iter().map(|&it| position_of(it as usize) as u64);
         let gaps = Vec::from_iter(positions.map(|it| it - std::mem::replace(&mut next, it + 1)));
         match is_coded {
-            true => numbers::write(&gaps, &vec![0; count], &mut bytes),
+            true => numbers::write(&gaps, &[], &mut bytes),
             false => gaps.iter().for_each(|&it| varint::put(it, &mut bytes)),
         }
         for (group, masks) in self.masks.iter().enumerate() {
@@ -109,14 +112,15 @@ impl<T: Pod> Item<T> {
             }
             for it in Self::words_of(group) {
                 let changed = self.changed(it);
-                let field = changed.iter().map(|&at| word(&self.values[usize::from(at)], it).into());
+                let field =
+                    changed.iter().map(|&at| word(&self.values[usize::from(at)], it).into());
                 let field = Vec::from_iter(field);
                 if !is_coded {
                     write_planes(&field, &mut bytes);
                 } else if !field.is_empty() {
-                    let back = self.best_hint(it, &changed);
-                    bytes.push(back as u8);
-                    numbers::write(&field, &self.hints(it, back, &changed), &mut bytes);
+                    let source = self.best_hints(it, &changed);
+                    bytes.push(source as u8);
+                    numbers::write(&field, &self.hints(it, source, &changed), &mut bytes);
                 }
             }
         }
@@ -148,8 +152,8 @@ impl<T: Pod> Item<T> {
                 if !is_coded {
                     field = read_planes(changed.len(), bytes)?;
                 } else if !changed.is_empty() {
-                    field = item.hints(it, number(bytes, it)?, &changed);
-                    numbers::read(bytes, &mut field)?;
+                    let hints = item.hints(it, number(bytes, BY_INDEX + it)?, &changed);
+                    field = numbers::read(bytes, changed.len(), &hints)?;
                 }
                 for (at, word) in changed.into_iter().zip(field) {
                     set_word(&mut item.values[usize::from(at)], it, word as u32);
@@ -162,6 +166,11 @@ impl<T: Pod> Item<T> {
     /// The elements in which one word has changed.
     fn changed(&self, number: usize) -> Vec<u16> {
         let (masks, mut count) = (&self.masks[number / 8], 0);
+        if masks.iter().fold(u8::MAX, |all, mask| all & mask) >> (number % 8) & 1 == 1 {
+            return (0..masks.len() as u16).collect();
+        } else if masks.iter().fold(0, |any, mask| any | mask) >> (number % 8) & 1 == 0 {
+            return Vec::new();
+        }
         let mut changed = vec![0; masks.len()];
         for (at, mask) in masks.iter().enumerate() {
             changed[count] = at as u16;
@@ -171,28 +180,30 @@ impl<T: Pod> Item<T> {
         changed
     }
 
-    /// For one word of some elements: the word so far `back`, if that has changed, or with 0 the element's index.
-    fn hints(&self, number: usize, back: usize, elements: &[u16]) -> Vec<u64> {
-        let (elements, earlier) = (elements.iter().map(|&it| usize::from(it)), number - back);
-        let masks = &self.masks[earlier / 8];
-        let if_changed = |at: usize| {
-            word(&self.values[at], earlier) * u32::from(masks[at] >> (earlier % 8) & 1)
-        };
-        match back {
-            0 => elements.map(|at| self.indexes[at].into()).collect(),
-            _ => elements.map(|at| if_changed(at).into()).collect(),
+    /// For one word of some elements. An earlier word that has not changed counts as zero.
+    fn hints(&self, number: usize, source: usize, elements: &[u16]) -> Vec<u64> {
+        let elements = elements.iter().map(|&it| usize::from(it));
+        match source {
+            NO_HINTS => Vec::new(),
+            BY_INDEX => elements.map(|at| self.indexes[at].into()).collect(),
+            _ => {
+                let earlier = number + BY_INDEX - source;
+                let masks = &self.masks[earlier / 8];
+                let taken = |at: usize| u32::from(masks[at] >> (earlier % 8) & 1).wrapping_neg();
+                elements.map(|at| (word(&self.values[at], earlier) & taken(at)).into()).collect()
+            }
         }
     }
 
-    /// How far back the best hints for one word are, going by a few of the elements in which it has `changed`.
-    fn best_hint(&self, number: usize, changed: &[u16]) -> usize {
+    /// Where the best hints for one word are, going by a few of the elements in which it has `changed`.
+    fn best_hints(&self, number: usize, changed: &[u16]) -> usize {
         let samples = Vec::from_iter(numbers::samples(changed.len()).map(|it| changed[it]));
         let words = samples.iter().map(|&at| word(&self.values[usize::from(at)], number).into());
-        let cost = |&back: &usize| -> u32 {
-            let hints = self.hints(number, back, &samples);
-            words.clone().zip(hints).map(|(word, hint)| numbers::cost(word, hint)).sum()
+        let cost = |&source: &usize| -> u32 {
+            let mut hints = self.hints(number, source, &samples).into_iter();
+            words.clone().map(|word| numbers::cost(word, hints.next())).sum()
         };
-        (0..=number.min(FURTHEST_HINT)).min_by_key(cost).unwrap_or(0)
+        (NO_HINTS..=BY_INDEX + number.min(FURTHEST_HINT)).min_by_key(cost).unwrap_or(NO_HINTS)
     }
 
     #[inline]
@@ -208,11 +219,11 @@ fn read_indexes(
     is_coded: bool,
     bytes: &mut &[u8],
 ) -> io::Result<Vec<u32>> {
-    let (mut gaps, mut next) = (vec![0; count], 0);
-    match is_coded {
-        true => numbers::read(bytes, &mut gaps)?,
-        false => gaps.iter_mut().try_for_each(|gap| number(bytes, len).map(|it| *gap = it as u64))?,
-    }
+    let gaps = match is_coded {
+        true => numbers::read(bytes, count, &[]),
+        false => (0..count).map(|_| varint::take(bytes).ok_or_else(malformed)).collect(),
+    }?;
+    let mut next = 0;
     let index = |gap: u64| {
         next += gap.min(len as u64) as usize + 1;
         index_at(segment, next - 1) as u32

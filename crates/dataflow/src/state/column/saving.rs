@@ -76,7 +76,13 @@ impl<T: Pod> Saver<'_, T> {
 
     /// What takes one segment from the start of `changes` to the cut, at which the column had `len`
     /// elements. An image is the changes from an empty column.
-    fn items(&self, segment: usize, len: usize, changes: &Span<T>, is_coded: bool) -> Option<Vec<Vec<u8>>> {
+    fn items(
+        &self,
+        segment: usize,
+        len: usize,
+        changes: &Span<T>,
+        is_coded: bool,
+    ) -> Option<Vec<Vec<u8>>> {
         let chosen = Chosen::new(segment, len, changes);
         let (indexes, news) = (&chosen.indexes, self.at_cut(segment, &chosen)?);
         let mut olds =
