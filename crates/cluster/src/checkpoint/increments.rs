@@ -63,7 +63,8 @@ pub(super) struct Increments {
     input_bytes: u64,
 }
 
-/// Only images show how large the state is, and the disks keep room by that. So a growing state needs many.
+/// Only images show how large the state is, and the disks keep room by that. So a growing state needs many, unless the
+/// disks have room for its whole chain many times over. The state is never larger than that.
 #[derive(Default)]
 struct Growth {
     /// The sealed checkpoint, and the size of its state.
@@ -114,8 +115,8 @@ impl Increments {
         self.took
     }
 
-    /// What the unsaved epochs must have cost before an increment is worth saving.
-    pub fn work_worth_saving(&self, cx: &Context) -> Duration {
+    /// What the unsaved epochs must have cost before an increment is worth saving, with so much `slack` on the disks.
+    pub fn work_worth_saving(&self, cx: &Context, slack: u64) -> Duration {
         let most = cx.config.checkpoints.replay_budget;
         let epochs = cx.state().open_epoch().next().0 - cx.state().first_epoch().0;
         let is_recent = self.cut_at.is_some_and(|at| cx.now < at + USUAL_PERIOD * FEWEST_EPOCHS);
@@ -124,7 +125,7 @@ impl Increments {
         }
         // Much of an epoch's work is done before its close, where only the size of its input shows it.
         let least_images = state_bytes(cx) * FEWEST_SEGMENTS / SegmentSet::COUNT as u64;
-        let worth_images = (least_images as f64 * self.target_excess(cx)) as u64;
+        let worth_images = (least_images as f64 * self.target_excess(cx, slack)) as u64;
         let for_each_node = cx.config.checkpoints.every_bytes_per_node / LEAST_INPUT_ONE_IN;
         let least_input = for_each_node.saturating_mul(cx.voters().into());
         let changes = cx.state().checkpoint().map_or(0, |sealed| sealed.change_bytes());
@@ -137,8 +138,8 @@ impl Increments {
         (self.took / COST_ONE_IN).clamp(most / LEAST_WORK_ONE_IN, most)
     }
 
-    /// By how many times the state's size the chain is to exceed that.
-    fn target_excess(&self, cx: &Context) -> f64 {
+    /// By how many times the state's size the chain is to exceed that, if a full save would leave so much `slack`.
+    fn target_excess(&self, cx: &Context, slack: u64) -> f64 {
         let members = cx.generations().map(|it| it.members.len() as u32).min().unwrap_or(0);
         let time = LONGEST_RESTORE * members.min(cx.fewest_nodes());
         let restorable = self.pressure.bytes_per_second.unwrap_or(0) as f64 * time.as_secs_f64();
@@ -149,7 +150,8 @@ impl Increments {
             false => self.took.div_duration_f64(SLOW_INCREMENT).min(EXCESS_IN_HASTE),
         };
         let for_restore = restorable / state_bytes(cx).max(1) as f64 - 1.0;
-        let for_restore = if self.growth.is_fast() { 0.0 } else { for_restore };
+        let may_outgrow_the_disks = self.growth.is_fast() && slack / ROOM_ONE_IN < saved_bytes(cx);
+        let for_restore = if may_outgrow_the_disks { 0.0 } else { for_restore };
         for_restore.max(for_haste).clamp(LEAST_EXCESS, MOST_EXCESS)
     }
 
@@ -172,7 +174,7 @@ impl Increments {
         let has_room = slack >= sealed.bytes().max(excess.saturating_mul(ROOM_ONE_IN));
         let room = (slack / ROOM_ONE_IN) as f64 / state.max(1) as f64;
         // It is steered well clear of that, since a chain with no room is replaced by a full save.
-        let target = self.target_excess(cx).min(room / 2.0).max(LEAST_EXCESS);
+        let target = self.target_excess(cx, slack).min(room / 2.0).max(LEAST_EXCESS);
         let zeal = policy.changes_one_in.saturating_sub(1) as f64 * LEAST_EXCESS;
         let segments = segments_for([changes, excess, state], target, zeal).filter(|_| has_room)?;
         // Empty epochs change next to nothing, so no image is needed until their chunks grow many.
