@@ -21,9 +21,10 @@ pub(crate) fn queue_at(share_of_limit: f64) -> Option<Duration> {
 }
 
 /// From how many of its workers a member takes chunks at once, with such a `queue`. On a busy machine one thread gets
-/// about a third of a core, which packs less than the job changes at its peak.
-pub(super) fn takers(queue: Option<Duration>) -> usize {
-    let part = queue.map_or(0.0, |it| it.div_duration_f64(LONGEST_QUEUE));
+/// a small part of a core, which packs less than the job changes at its peak. One that `is_late` takes the most.
+pub(super) fn takers(queue: Option<Duration>, is_late: bool) -> usize {
+    let part =
+        queue.map_or(0.0, |it| if is_late { 1.0 } else { it.div_duration_f64(LONGEST_QUEUE) });
     1 + (part * (MOST_TAKERS - 1) as f64).round() as usize
 }
 

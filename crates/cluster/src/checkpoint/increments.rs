@@ -25,7 +25,7 @@ const LEAST_EXCESS: f64 = 0.5;
 const LEAST_CHANGES_PER_INPUT: u64 = 2;
 /// It must also be one part in so many of the input that is worth a full save, since each node sends a blob.
 const LEAST_INPUT_ONE_IN: u64 = 128;
-/// With less input, one part in so many of the replay's budget is the least work that is worth one.
+/// With less input, or fewer epochs, one part in so many of the replay's budget is the least work that is worth one.
 const LEAST_WORK_ONE_IN: u32 = 6;
 /// Each cut saves its last epoch's journal, and the busiest words, once more. So an increment of one epoch has twice the
 /// bytes for a change that one of so many has. Epochs that are longer than usual count by their time.
@@ -51,7 +51,6 @@ pub(crate) struct Pressure {
 #[derive(Default)]
 pub(super) struct Increments {
     pressure: Pressure,
-    growth: Growth,
     /// The checkpoint that is being saved, when its epoch closed, and whether it is an increment.
     saving: Option<(Cut, Duration, bool)>,
     /// When the latest one's epoch closed.
@@ -63,38 +62,9 @@ pub(super) struct Increments {
     input_bytes: u64,
 }
 
-/// Only images show how large the state is, and the disks keep room by that. So a growing state needs many, unless the
-/// disks have room for its whole chain many times over. The state is never larger than that.
-#[derive(Default)]
-struct Growth {
-    /// The sealed checkpoint, and the size of its state.
-    last: Option<(Cut, u64)>,
-    /// Over about one turn of the segments: what their images were expected to take, and how much more they did.
-    expected: f64,
-    surplus: f64,
-}
-
-impl Growth {
-    fn follow(&mut self, sealed: &Checkpoint) {
-        let last = self.last.replace((sealed.cut(), sealed.image_bytes()));
-        if let Some((_, before)) = last.filter(|it| it.0 != sealed.cut()) {
-            let share = sealed.images().len() as f64 / SegmentSet::COUNT as f64;
-            self.expected = self.expected * (1.0 - share) + before as f64 * share;
-            self.surplus =
-                self.surplus * (1.0 - share) + sealed.image_bytes() as f64 - before as f64;
-        }
-    }
-
-    /// An image is half a turn old on average, and the disks allow for a state that is an eighth larger.
-    fn is_fast(&self) -> bool {
-        self.surplus > self.expected / 4.0
-    }
-}
-
 impl Increments {
     pub fn follow(&mut self, cx: &Context, pressure: Pressure) {
         self.pressure = pressure;
-        cx.state().checkpoint().into_iter().for_each(|sealed| self.growth.follow(sealed));
         let is_increment = cx.state().pending_checkpoint().is_some_and(|it| it.is_increment());
         let cut = cx.state().checkpoints().closed_cut();
         if let Some((_, since, was_increment)) = self.saving.take_if(|it| Some(it.0) != cut) {
@@ -117,12 +87,10 @@ impl Increments {
 
     /// What the unsaved epochs must have cost before an increment is worth saving, with so much `slack` on the disks.
     pub fn work_worth_saving(&self, cx: &Context, slack: u64) -> Duration {
-        let most = cx.config.checkpoints.replay_budget;
         let epochs = cx.state().open_epoch().next().0 - cx.state().first_epoch().0;
         let is_recent = self.cut_at.is_some_and(|at| cx.now < at + USUAL_PERIOD * FEWEST_EPOCHS);
-        if is_recent && epochs < FEWEST_EPOCHS.into() {
-            return most;
-        }
+        let is_short = is_recent && epochs < FEWEST_EPOCHS.into();
+        let most = cx.config.checkpoints.replay_budget;
         // Much of an epoch's work is done before its close, where only the size of its input shows it.
         let least_images = state_bytes(cx) * FEWEST_SEGMENTS / SegmentSet::COUNT as u64;
         let worth_images = (least_images as f64 * self.target_excess(cx, slack)) as u64;
@@ -133,7 +101,7 @@ impl Increments {
             changes.checked_div(self.input_bytes).unwrap_or(0).max(LEAST_CHANGES_PER_INPUT);
         let enough = least_input.max(worth_images / changes_per_input);
         if cx.state().retained_batch_bytes() >= enough {
-            return Duration::ZERO;
+            return if is_short { most / LEAST_WORK_ONE_IN } else { Duration::ZERO };
         }
         (self.took / COST_ONE_IN).clamp(most / LEAST_WORK_ONE_IN, most)
     }
@@ -150,8 +118,10 @@ impl Increments {
             false => self.took.div_duration_f64(SLOW_INCREMENT).min(EXCESS_IN_HASTE),
         };
         let for_restore = restorable / state_bytes(cx).max(1) as f64 - 1.0;
-        let may_outgrow_the_disks = self.growth.is_fast() && slack / ROOM_ONE_IN < saved_bytes(cx);
-        let for_restore = if may_outgrow_the_disks { 0.0 } else { for_restore };
+        // Only many images measure a growing state well. Disks with room for its chain many times over can do without.
+        let needs_measuring =
+            cx.ledger.is_state_growing_fast() && slack / ROOM_ONE_IN < saved_bytes(cx);
+        let for_restore = if needs_measuring { 0.0 } else { for_restore };
         for_restore.max(for_haste).clamp(LEAST_EXCESS, MOST_EXCESS)
     }
 
@@ -169,8 +139,7 @@ impl Increments {
         let (sealed, policy) = (cx.state().checkpoint()?, &cx.config.checkpoints);
         let changes = self.next_changes(cx, sealed);
         // A chain is larger than its state. It must leave room for a full save, and take little from input.
-        let (state, excess) =
-            (sealed.image_bytes(), sealed.bytes() - sealed.image_bytes() + changes);
+        let (state, excess) = (state_bytes(cx), sealed.bytes() - state_bytes(cx) + changes);
         let has_room = slack >= sealed.bytes().max(excess.saturating_mul(ROOM_ONE_IN));
         let room = (slack / ROOM_ONE_IN) as f64 / state.max(1) as f64;
         // It is steered well clear of that, since a chain with no room is replaced by a full save.

@@ -83,6 +83,8 @@ pub(crate) struct Saver {
     unsaved: VecDeque<(WorkerId, u32)>,
     /// Those of them from which a task is taking a chunk.
     taking: BTreeSet<WorkerId>,
+    /// Whether most of the cluster's workers were saved when the last was taken.
+    is_late: bool,
     /// For how long no task has given one, with no busy worker to wait for, and when that was counted.
     taking_for: Duration,
     advanced_at: Duration,
@@ -142,6 +144,7 @@ impl Saver {
             frees_room: false,
             unsaved: workers.iter().map(|&worker| (worker, 0)).collect(),
             taking: BTreeSet::new(),
+            is_late: false,
             taking_for: Duration::ZERO,
             advanced_at: cx.now,
             follows_failure: cx.has_failed_to_save,
@@ -299,7 +302,7 @@ impl Saver {
                 && saver.storing.len() + taking < MAX_STORING
         };
         while let Some(&(worker, _)) = self.unsaved.iter().find(|it| !self.taking.contains(&it.0))
-            && self.taking.len() < takers(self.queue)
+            && self.taking.len() < takers(self.queue, self.is_late)
             && has_room(self)
             && cx.ledger.pending_chunk_bytes() + self.taking.len() * full_bytes
                 < MAX_SENDING * full_bytes
@@ -320,6 +323,10 @@ impl Saver {
     pub fn taken(&mut self, cx: &mut Context, worker: WorkerId, saved: Saved) {
         self.taking.remove(&worker);
         self.taking_for = Duration::ZERO;
+        let (workers, pending) = (cx.config.workers, cx.state().pending_checkpoint());
+        let saved_workers =
+            (0..workers).filter(|&it| pending.is_some_and(|all| all.has_all_of(WorkerId(it))));
+        self.is_late = 2 * saved_workers.count() > workers as usize;
         match saved {
             Saved::NotYet => self.not_before = cx.now + cx.timings.tick / 5,
             Saved::Abandoned => self.is_giving_up = true,
