@@ -2,8 +2,8 @@
 //!
 //! A general compressor sees bytes, and mixes those of unlike fields. Here each list is one field, and each number
 //! is told as its distance from the nearest of three guesses: zero, the number before it, and a *hint* that the reader
-//! also has. Which guess, on which side, and how many bits the distance has make a *token*. Tokens are
-//! [coded by their frequency](symbols), and the rest of each distance is written as it is. See `journal/coded-numbers.md`.
+//! also has. Which guess, on which side, and how many bits the distance has make a *token*. zstd codes the
+//! tokens by their frequency, and the rest of each distance is written as it is. See `journal/coded-numbers.md`.
 //!
 //! ```text
 //! list = a width from 0 to 64, and each number in so many bits
@@ -28,9 +28,6 @@ use self::bits::{BitReader, BitWriter};
 /// The first stored format whose checkpoints may have such lists.
 pub const SINCE_FORMAT: u32 = 20;
 
-/// The most numbers in one list.
-pub const LONGEST: usize = 1 << 14;
-
 const TOKENS: u8 = 65;
 /// The tokens below this are the widths of numbers that are told as they are.
 const FIRST_NEAR: u8 = 65;
@@ -42,10 +39,9 @@ const LEAST_GAIN: u32 = 2;
 const TOKEN_BITS: u32 = 2;
 const SAMPLES: usize = 32;
 
-/// Appends up to [`LONGEST`] `numbers`. The reader must know how many they are, and have the same `hints`. There is one
+/// Appends some thousands of `numbers`. The reader must know how many they are, and have the same `hints`. There is one
 /// for each number, or none.
 pub fn write(numbers: &[u64], hints: &[u64], bytes: &mut Vec<u8>) {
-    assert!(numbers.len() <= LONGEST, "a list is short");
     assert!(hints.is_empty() || hints.len() == numbers.len(), "each number has a hint");
     let (start, widest) = (bytes.len(), width(numbers.iter().fold(0, |all, it| all | it)));
     let sampled = samples(numbers.len()).skip(1);

@@ -4,6 +4,8 @@ use fastrand::Rng;
 
 use super::*;
 
+const LONGEST: usize = 1 << 14;
+
 fn written(numbers: &[u64], hints: &[u64]) -> Vec<u8> {
     let mut bytes = Vec::new();
     write(numbers, hints, &mut bytes);

@@ -62,12 +62,15 @@ impl<const N: usize> BorshDeserialize for Table<N> {
             return Ok(Self { rows, columns: BorshDeserialize::deserialize_reader(reader)? });
         }
         let (rows, widths) = ((rows - CODED) as usize, <[u8; N]>::deserialize_reader(reader)?);
-        if rows > u32::MAX as usize || widths.iter().any(|it| !(1..=64).contains(it)) {
+        if widths.iter().any(|it| !(1..=64).contains(it)) {
             return Err(Error::other("a table is malformed"));
         }
+        // A wrong number of rows fails here, before any memory is taken for them.
+        let starts = (0..rows).step_by(CODED_ROWS);
+        let parts = starts.clone().map(|_| Vec::<u8>::deserialize_reader(reader));
+        let parts = parts.collect::<Result<Vec<_>>>()?;
         let mut writers = widths.map(|it| Writer::new(rows, u64::MAX >> (64 - it)));
-        for start in (0..rows).step_by(CODED_ROWS) {
-            let bytes = Vec::<u8>::deserialize_reader(reader)?;
+        for (start, bytes) in starts.zip(parts) {
             let (mut bytes, mut hints) = (&bytes[..], Vec::new());
             for (at, writer) in writers.iter_mut().enumerate() {
                 let list = numbers::read(&mut bytes, CODED_ROWS.min(rows - start), &hints)?;
@@ -194,6 +197,33 @@ mod tests {
             assert_eq!(Vec::from_iter(table.rows()), rows);
             let key = random.u64(..=most);
             assert_eq!(unfold_sign(fold_sign(key as i64)), key as i64);
+        }
+    }
+
+    fn pinned() -> Table<3> {
+        Table::new((0..4100).map(|row| [3 * row, 3 * row + row % 2, u64::from(row == 4099) << 63]))
+    }
+
+    const FORMAT_20: &[u8] = include_bytes!("table-of-format-20.bin");
+
+    #[test]
+    fn a_table_that_format_20_has_saved_is_read() {
+        std::fs::write(
+            "src/history/table-of-format-20.bin",
+            borsh::to_vec(&Coded(&pinned())).unwrap(),
+        )
+        .unwrap();
+        assert!(Table::<3>::try_from_slice(FORMAT_20).unwrap().rows().eq(pinned().rows()));
+    }
+
+    #[test]
+    fn no_damage_to_a_coded_table_causes_a_panic() {
+        let mut random = fastrand::Rng::with_seed(0);
+        for at in 0..FORMAT_20.len() {
+            assert!(Table::<3>::try_from_slice(&FORMAT_20[..at]).is_err());
+            let mut bytes = FORMAT_20.to_vec();
+            bytes[at] ^= random.u8(1..);
+            _ = Table::<3>::try_from_slice(&bytes);
         }
     }
 }

@@ -356,3 +356,40 @@ fn zeros_at_the_end_of_a_column_are_restored_though_none_is_written() {
         assert!(Worker::new(3).restore(&chain).unwrap().holds(&worker.column.lock()));
     }
 }
+
+/// An item with every kind of list and of hint, and its elements.
+fn pinned() -> (Item<[u32; 9]>, Vec<(u32, [u32; 9])>) {
+    let element = |at: u32| {
+        let (index, any) = (3 * at + at % 3, at.wrapping_mul(0x9E37_79B9));
+        let (near, seldom) = (any % 7, u32::from(any % 5 == 0));
+        let last = [900_000 + 9 * at - near, 4 * seldom, 1 + any % 8, any >> (any % 31)];
+        (index, [any, any ^ near, 0, index + near, 7, last[0], last[1], last[2], last[3]])
+    };
+    let elements = Vec::from_iter((0..300).map(element));
+    let (indexes, values): (Vec<_>, Vec<_>) = elements.iter().copied().unzip();
+    (Item::between(1000, &indexes, &[], &values), elements)
+}
+
+const FORMAT_20: &[u8] = include_bytes!("item-of-format-20.bin");
+
+#[test]
+fn an_item_that_format_20_has_saved_is_read() {
+    let ((item, elements), mut array) = (pinned(), Array::zeros(0));
+    std::fs::write("src/state/column/item-of-format-20.bin", item.write(true)).unwrap();
+    for bytes in [FORMAT_20, &item.write(true)] {
+        array.truncate(0);
+        Item::<[u32; 9]>::read(0, &mut &bytes[..]).unwrap().apply(&mut array);
+        assert!(array.len() == 1000 && elements.iter().all(|it| array[it.0 as usize] == it.1));
+    }
+}
+
+#[test]
+fn no_damage_to_a_coded_item_causes_a_panic() {
+    let random = &mut Rng::with_seed(0);
+    for at in 0..FORMAT_20.len() {
+        assert!(Item::<[u32; 9]>::read(0, &mut &FORMAT_20[..at]).is_err());
+        let mut bytes = FORMAT_20.to_vec();
+        bytes[at] ^= random.u8(1..);
+        _ = Item::<[u32; 9]>::read(0, &mut &bytes[..]);
+    }
+}
