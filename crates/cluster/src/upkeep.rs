@@ -29,7 +29,6 @@ impl Upkeep {
         free_disk: Option<u64>,
     ) {
         self.put_catching_up_first(cx, announcer);
-        cx.ledger.follow_growth();
         set_room(cx, news, free_disk);
         self.put_checkpoints_first(cx, news);
     }

@@ -2,7 +2,6 @@
 //!
 //! Only a checkpoint frees any room. So every other write must leave enough for the next one.
 
-use crate::growth::Growth;
 use crate::node_set::NodeSet;
 use crate::placement::{Placement, fragments_needed};
 use crate::state::resizing::joiners_are_ready;
@@ -27,13 +26,12 @@ pub(crate) enum Write {
     },
 }
 
-/// What one node's host has said about its disk, and what it has seen of the state's size.
+/// What one node's host has said about its disk.
 #[derive(Default)]
 pub struct DiskBudget {
     free: Option<u64>,
     copies_give_way: bool,
     rebuilds_down_to: Option<u64>,
-    pub(crate) growth: Growth,
 }
 
 impl DiskBudget {
@@ -41,11 +39,6 @@ impl DiskBudget {
     /// has been tried in them and has failed.
     pub fn set_free(&mut self, free: u64) {
         self.free = Some(free);
-    }
-
-    /// See [`Ledger::state_bytes`](crate::Ledger::state_bytes).
-    pub(crate) fn state_bytes(&self, state: &State) -> u64 {
-        state.checkpoint().map_or(0, |sealed| self.growth.state_bytes(sealed))
     }
 
     pub(crate) fn free(&self) -> u64 {
@@ -80,7 +73,7 @@ impl DiskBudget {
         state: &State,
         up: &NodeSet,
     ) -> u64 {
-        let to_save = room_to_save((state, self.state_bytes(state)), up, self.free());
+        let to_save = room_to_save(state, up, self.free());
         let kept = kept_from_input(state, to_save + len) + unwritten;
         match write {
             Write::Chunk => 0,
@@ -114,13 +107,11 @@ pub(crate) fn snapshot_reserve(state: &State) -> u64 {
     (batches as u64 * SNAPSHOT_BYTES_PER_BATCH) >> 20 << 20
 }
 
-/// The room that each disk would need for a checkpoint like the last, if only a bare majority were up. An operator acts
-/// on it, so for a state whose `growth` is fast it is that of the whole chain, which is sure to be enough.
-pub(crate) fn room_for_a_bare_majority(state: &State, growth: &Growth) -> u64 {
-    let bytes = if growth.is_fast() { Checkpoint::bytes } else { Checkpoint::image_bytes };
+/// The room that each disk would need for a checkpoint like the last, if only a bare majority were up.
+pub(crate) fn room_for_a_bare_majority(state: &State) -> u64 {
     let voters = state.membership().voter_count();
     let needed = fragments_needed(voters, voters / 2 + 1, Urgency::Bulk).unwrap_or(1);
-    state.checkpoint().map_or(0, bytes) / u64::from(needed)
+    state.checkpoint().map_or(0, Checkpoint::image_bytes) / u64::from(needed)
 }
 
 /// The room that each disk keeps for the next checkpoint, and so does not give to batches.
@@ -153,18 +144,18 @@ fn largest_increment(state: &State) -> u64 {
 }
 
 /// See [`Ledger::room_to_save`](crate::Ledger::room_to_save).
-pub(crate) fn room_to_save((state, state_bytes): (&State, u64), up: &NodeSet, free: u64) -> u64 {
+pub(crate) fn room_to_save(state: &State, up: &NodeSet, free: u64) -> u64 {
     let last = state.checkpoint().filter(|_| state.membership().is_quorum(up));
     let Some(last) = last else { return 0 };
     let needed = u64::from(Placement::for_new_data(state.membership(), up, Urgency::Bulk).needed);
     let saved = state.pending_checkpoint().map_or(0, Checkpoint::bytes);
     let share = |bytes: u64| bytes.saturating_sub(saved) / needed;
-    let grown = state_bytes + state.retained_batch_bytes().min(state_bytes / 8);
+    let grown = last.image_bytes() + state.retained_batch_bytes().min(last.image_bytes() / 8);
     // If the last is coded more finely, it frees less than the next takes, and yet another must fit.
     let coding = last.blobs().next().and_then(|name| state.catalog().locate(name));
-    let freed = state_bytes / coding.map_or(needed, |(_, it)| it.needed.into());
-    let never_returned = (state_bytes / needed).saturating_sub(freed);
-    let extra = [never_returned, 0].into_iter().find(|it| free >= share(state_bytes) + it);
+    let freed = last.image_bytes() / coding.map_or(needed, |(_, it)| it.needed.into());
+    let never_returned = (last.image_bytes() / needed).saturating_sub(freed);
+    let extra = [never_returned, 0].into_iter().find(|it| free >= share(last.image_bytes()) + it);
     extra.map_or(0, |extra| share(grown) + extra).min(share(largest_increment(state)))
 }
 

@@ -85,7 +85,7 @@ pub(super) fn saved_bytes(cx: &Context) -> u64 {
 
 /// About what its state would take in a full save.
 pub(super) fn state_bytes(cx: &Context) -> u64 {
-    cx.ledger.state_bytes()
+    cx.state().checkpoint().map_or(0, |sealed| sealed.image_bytes())
 }
 
 /// The input that is worth a checkpoint to be rid of.

@@ -51,6 +51,7 @@ pub(crate) struct Pressure {
 #[derive(Default)]
 pub(super) struct Increments {
     pressure: Pressure,
+    growth: Growth,
     /// The checkpoint that is being saved, when its epoch closed, and whether it is an increment.
     saving: Option<(Cut, Duration, bool)>,
     /// When the latest one's epoch closed.
@@ -62,9 +63,37 @@ pub(super) struct Increments {
     input_bytes: u64,
 }
 
+/// Only images show how large the state is, and the disks keep room by that. So a growing state needs many.
+#[derive(Default)]
+struct Growth {
+    /// The sealed checkpoint, and the size of its state.
+    last: Option<(Cut, u64)>,
+    /// Over about one turn of the segments: what their images were expected to take, and how much more they did.
+    expected: f64,
+    surplus: f64,
+}
+
+impl Growth {
+    fn follow(&mut self, sealed: &Checkpoint) {
+        let last = self.last.replace((sealed.cut(), sealed.image_bytes()));
+        if let Some((_, before)) = last.filter(|it| it.0 != sealed.cut()) {
+            let share = sealed.images().len() as f64 / SegmentSet::COUNT as f64;
+            self.expected = self.expected * (1.0 - share) + before as f64 * share;
+            self.surplus =
+                self.surplus * (1.0 - share) + sealed.image_bytes() as f64 - before as f64;
+        }
+    }
+
+    /// An image is half a turn old on average, and the disks allow for a state that is an eighth larger.
+    fn is_fast(&self) -> bool {
+        self.surplus > self.expected / 4.0
+    }
+}
+
 impl Increments {
     pub fn follow(&mut self, cx: &Context, pressure: Pressure) {
         self.pressure = pressure;
+        cx.state().checkpoint().into_iter().for_each(|sealed| self.growth.follow(sealed));
         let is_increment = cx.state().pending_checkpoint().is_some_and(|it| it.is_increment());
         let cut = cx.state().checkpoints().closed_cut();
         if let Some((_, since, was_increment)) = self.saving.take_if(|it| Some(it.0) != cut) {
@@ -85,29 +114,29 @@ impl Increments {
         self.took
     }
 
-    /// What the unsaved epochs must have cost before an increment is worth saving, with so much `slack` on the disks.
-    pub fn work_worth_saving(&self, cx: &Context, slack: u64) -> Duration {
-        let epochs = cx.state().open_epoch().next().0 - cx.state().first_epoch().0;
-        let is_recent = self.cut_at.is_some_and(|at| cx.now < at + USUAL_PERIOD * FEWEST_EPOCHS);
-        let is_short = is_recent && epochs < FEWEST_EPOCHS.into();
-        let most = cx.config.checkpoints.replay_budget;
+    /// What the unsaved epochs must have cost before an increment is worth saving.
+    pub fn work_worth_saving(&self, cx: &Context) -> Duration {
         // Much of an epoch's work is done before its close, where only the size of its input shows it.
         let least_images = state_bytes(cx) * FEWEST_SEGMENTS / SegmentSet::COUNT as u64;
-        let worth_images = (least_images as f64 * self.target_excess(cx, slack)) as u64;
+        let worth_images = (least_images as f64 * self.target_excess(cx)) as u64;
         let for_each_node = cx.config.checkpoints.every_bytes_per_node / LEAST_INPUT_ONE_IN;
         let least_input = for_each_node.saturating_mul(cx.voters().into());
         let changes = cx.state().checkpoint().map_or(0, |sealed| sealed.change_bytes());
         let changes_per_input =
             changes.checked_div(self.input_bytes).unwrap_or(0).max(LEAST_CHANGES_PER_INPUT);
         let enough = least_input.max(worth_images / changes_per_input);
+        let most = cx.config.checkpoints.replay_budget;
         if cx.state().retained_batch_bytes() >= enough {
+            let epochs = cx.state().open_epoch().next().0 - cx.state().first_epoch().0;
+            let is_recent = |at| cx.now < at + USUAL_PERIOD * FEWEST_EPOCHS;
+            let is_short = epochs < FEWEST_EPOCHS.into() && self.cut_at.is_some_and(is_recent);
             return if is_short { most / LEAST_WORK_ONE_IN } else { Duration::ZERO };
         }
         (self.took / COST_ONE_IN).clamp(most / LEAST_WORK_ONE_IN, most)
     }
 
-    /// By how many times the state's size the chain is to exceed that, if a full save would leave so much `slack`.
-    fn target_excess(&self, cx: &Context, slack: u64) -> f64 {
+    /// By how many times the state's size the chain is to exceed that.
+    fn target_excess(&self, cx: &Context) -> f64 {
         let members = cx.generations().map(|it| it.members.len() as u32).min().unwrap_or(0);
         let time = LONGEST_RESTORE * members.min(cx.fewest_nodes());
         let restorable = self.pressure.bytes_per_second.unwrap_or(0) as f64 * time.as_secs_f64();
@@ -118,10 +147,7 @@ impl Increments {
             false => self.took.div_duration_f64(SLOW_INCREMENT).min(EXCESS_IN_HASTE),
         };
         let for_restore = restorable / state_bytes(cx).max(1) as f64 - 1.0;
-        // Only many images measure a growing state well. Disks with room for its chain many times over can do without.
-        let needs_measuring =
-            cx.ledger.is_state_growing_fast() && slack / ROOM_ONE_IN < saved_bytes(cx);
-        let for_restore = if needs_measuring { 0.0 } else { for_restore };
+        let for_restore = if self.growth.is_fast() { 0.0 } else { for_restore };
         for_restore.max(for_haste).clamp(LEAST_EXCESS, MOST_EXCESS)
     }
 
@@ -139,11 +165,12 @@ impl Increments {
         let (sealed, policy) = (cx.state().checkpoint()?, &cx.config.checkpoints);
         let changes = self.next_changes(cx, sealed);
         // A chain is larger than its state. It must leave room for a full save, and take little from input.
-        let (state, excess) = (state_bytes(cx), sealed.bytes() - state_bytes(cx) + changes);
+        let (state, excess) =
+            (sealed.image_bytes(), sealed.bytes() - sealed.image_bytes() + changes);
         let has_room = slack >= sealed.bytes().max(excess.saturating_mul(ROOM_ONE_IN));
         let room = (slack / ROOM_ONE_IN) as f64 / state.max(1) as f64;
         // It is steered well clear of that, since a chain with no room is replaced by a full save.
-        let target = self.target_excess(cx, slack).min(room / 2.0).max(LEAST_EXCESS);
+        let target = self.target_excess(cx).min(room / 2.0).max(LEAST_EXCESS);
         let zeal = policy.changes_one_in.saturating_sub(1) as f64 * LEAST_EXCESS;
         let segments = segments_for([changes, excess, state], target, zeal).filter(|_| has_room)?;
         // Empty epochs change next to nothing, so no image is needed until their chunks grow many.

@@ -273,7 +273,7 @@ impl Scheduler {
         let is_wanted = demand.is_wanted || (demand.has_kept_workers_busy && !is_patient);
         let work_worth_saving = match increment {
             Some(_) if is_patient => patient_budget(cx),
-            Some(_) => self.increments.work_worth_saving(cx, slack.unwrap_or(0)),
+            Some(_) => self.increments.work_worth_saving(cx),
             None => cx.config.checkpoints.replay_budget,
         };
         let holds_back_input = input_waits && state.retained_batch_bytes() > 0;

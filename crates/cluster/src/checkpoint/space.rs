@@ -73,7 +73,7 @@ impl DiskSpace {
     /// Whether a checkpoint has a fair chance: one like the last would fit, or a small first one.
     pub fn may_fit_a_checkpoint(&self, cx: &Context) -> bool {
         let first = cx.state().retained_batch_bytes().min(MIN_FREE_DISK);
-        self.room(cx) >= cx.state().checkpoint().map_or(first, |_| state_bytes(cx))
+        self.room(cx) >= cx.state().checkpoint().map_or(first, |sealed| sealed.image_bytes())
     }
 
     /// The room that the next checkpoint would leave, if it would fit.
@@ -141,10 +141,8 @@ impl DiskSpace {
 
     /// The bytes that each kind of history may have, if the disks are so tight that it could have more now.
     pub fn room_for_history(&self, cx: &Context) -> Option<u64> {
-        let (room, saved) = (
-            self.known_room(cx)? / HISTORY_ONE_IN,
-            cx.state().checkpoint().map(|_| state_bytes(cx))?,
-        );
+        let (room, saved) =
+            (self.known_room(cx)? / HISTORY_ONE_IN, cx.state().checkpoint()?.image_bytes());
         (room < saved).then(|| room.max(saved / SMALL_HISTORY_ONE_IN).max(MIN_FREE_DISK))
     }
 

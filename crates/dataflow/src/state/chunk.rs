@@ -52,7 +52,7 @@ pub enum Saved {
         last: bool,
         /// The segments that it has anything for.
         segments: SegmentSet,
-        /// How many of the bytes are changes, and not images.
+        /// How many of the bytes are changes, and neither images nor known to have made the state larger.
         change_bytes: usize,
     },
     /// The checkpoint was given up, a later one has replaced it, or it is an increment whose changes

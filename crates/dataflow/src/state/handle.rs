@@ -107,7 +107,7 @@ impl<K: Record + Hash + Eq, V: Record> State<K, V> {
 
     /// Has large values written by `pack`, which may use [`numbers`](crate::numbers), once no earlier release will read
     /// the checkpoint. The state's own [`Packing`] must unpack both. Each value is cloned, and packed while the map is not
-    /// locked. Call it where the state is made. It does nothing for values that have [`Operations`].
+    /// locked. The values should be of like sizes. Call it where the state is made. It does nothing for values that have [`Operations`].
     #[must_use]
     pub fn with_coded_numbers(self, pack: Pack<K, V>) -> Self {
         self.map.lock().coded_pack = Some(pack);

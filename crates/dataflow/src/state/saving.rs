@@ -41,6 +41,9 @@ pub(super) struct Saving<K, V> {
     first: usize,
     /// Every segment whose turn is before this one has been written.
     next: usize,
+    /// How many more of the changes are to count as images, if the values are large and coded. A map of those, such as a
+    /// history that is filling, can grow by half of all that is saved. No image could free that, and none is needed to show it.
+    gained: usize,
     /// While entries may be deferred, what undoes them.
     undoing: Option<Logging<V>>,
 }
@@ -97,12 +100,15 @@ struct Unsaved<K, V> {
 }
 
 impl<K: Record + Eq, V: Record> Saving<K, V> {
-    /// `needs` gives each segment's entries to write, and its keys to write as removed.
+    /// `needs` gives each segment's entries to write, and its keys to write as removed. The map has `gained` so many keys.
     pub fn new(
         cut: Cut,
         encoder: Encoder<K, V>,
         needs: impl IntoIterator<Item = (Positions, Vec<K>)>,
+        gained: usize,
     ) -> Self {
+        let without_images =
+            (SegmentSet::COUNT - cut.images().len()) as f64 / SegmentSet::COUNT as f64;
         let unsaved = |(positions, removed)| Unsaved {
             positions,
             removed,
@@ -116,6 +122,7 @@ impl<K: Record + Eq, V: Record> Saving<K, V> {
             unsaved: needs.into_iter().map(unsaved).collect(),
             first: cut.first_segment(),
             next: 0,
+            gained: (gained as f64 * without_images).round() as usize,
             undoing: None,
         }
     }
@@ -217,6 +224,9 @@ impl<K: Record + Eq, V: Record> Saving<K, V> {
             }
             if self.encoder.is_slow && unsaved.removed.is_empty() {
                 let (undoing, coded_pack) = (None, self.encoder.coded_pack);
+                let is_gain = !is_image && coded_pack.is_some() && self.gained > 0;
+                self.gained -= usize::from(is_gain);
+                let is_image = is_image || is_gain;
                 let entries = match coded_pack {
                     Some(_) => Vec::from_iter(unsaved.take_clone(&segments[segment])),
                     None => unsaved.take_clones(&segments[segment], chunk.room().min(COLD_BYTES)),

@@ -449,3 +449,56 @@ fn cold_values_are_saved_as_they_were_at_the_cut_with_no_read_but_those_ahead() 
     assert_eq!(restored.lock().len(), 2000);
     assert!(restored.lock().iter().all(|(&key, value)| value.get() == vec![key; 50]));
 }
+
+/// Its coded values are saved as their first half.
+fn with_coded_values(cuts: &Arc<Cuts>) -> (State<u16, Vec<u8>>, States) {
+    let (placement, router) = (Placement::ByKey, Router::new(1, 1));
+    let ownership = Ownership { name: "coded".into(), placement, router, worker: WorkerId(0) };
+    let map = State::new(SecretHasher::new(0, 2), ownership, Packing::one_by_one(), cuts.clone());
+    let map = map.with_coded_numbers(|run: &[&(u16, Vec<u8>)], bytes| {
+        run.iter().for_each(|(key, it)| crate::encode(&(key, &it[..it.len() / 2]), bytes));
+    });
+    let mut states = States::default();
+    states.insert("coded", map.clone());
+    (map, states)
+}
+
+#[test]
+fn coded_values_are_saved_as_they_were_at_the_cut_and_only_in_a_format_that_knows_them() {
+    for (format, length) in [(19, 100), (20, 50)] {
+        let cuts = Arc::new(Cuts::new(Epoch(0)));
+        let (map, states) = with_coded_values(&cuts);
+        (0..200).for_each(|key| _ = map.lock().insert(key, vec![key as u8; 100]));
+        cuts.make(Cut::full(Epoch(0)));
+        (0..50).for_each(|key| _ = map.lock().remove(&key));
+        (50..90).for_each(|key| map.lock().get_mut(&key).unwrap().clear());
+        let Saved::Chunk { bytes, last: true, .. } =
+            states.save_in_format(Epoch(0), 1 << 20, format)
+        else {
+            panic!()
+        };
+        let (restored, states) = with_coded_values(&Arc::new(Cuts::new(Epoch(1))));
+        states.restore(&bytes, SegmentSet::ALL).unwrap();
+        assert!((0..200).all(|key| restored.lock().get(&key) == Some(&vec![key as u8; length])));
+    }
+}
+
+#[test]
+fn coded_values_count_as_changes_unless_they_make_their_map_larger_than_it_has_been() {
+    let cuts = Arc::new(Cuts::new(Epoch(0)));
+    let (map, states) = with_coded_values(&cuts);
+    cuts.make(Cut::full(Epoch(0)));
+    states.save(Epoch(0), usize::MAX);
+    let steps = [(0..6, 0..0), (6..12, 0..2), (12..12, 2..6), (12..17, 0..0)];
+    let changes = (1..).zip(steps).map(|(epoch, (added, removed))| {
+        added.for_each(|key| _ = map.lock().insert(key, vec![0; 2000]));
+        removed.for_each(|key| _ = map.lock().remove(&key));
+        let increment = Some(Increment { since: Epoch(epoch - 1), images: SegmentSet::NONE });
+        cuts.make(Cut { epoch: Epoch(epoch), increment });
+        let Saved::Chunk { change_bytes, .. } = states.save(Epoch(epoch), usize::MAX) else {
+            panic!()
+        };
+        change_bytes / 1000
+    });
+    assert_eq!(Vec::from_iter(changes), [0, 2, 0, 4]);
+}

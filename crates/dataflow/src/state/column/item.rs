@@ -32,7 +32,7 @@ const CODED: usize = 1 << 20;
 const NO_HINTS: usize = 0;
 const BY_INDEX: usize = 1;
 /// The writer looks for hints among so many of the words before a field's.
-const FURTHEST_HINT: usize = 3;
+const FURTHEST_HINT: usize = 4;
 
 /// So many elements make an item of under 64 KiB, and are quickly copied. Stored checkpoints depend on it.
 pub(super) fn most_elements<T>() -> usize {
