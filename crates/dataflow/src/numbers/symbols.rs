@@ -21,8 +21,9 @@ const ZSTD: u8 = 2;
 
 /// A shorter list could hardly pay for its frame.
 const SHORTEST_COMPRESSED: usize = 32;
-/// Short repeats come by chance, and cost more than their symbols would.
+/// Most repeats come by chance, and cost more than their symbols would. So zstd is to find as few as it can.
 const SHORTEST_REPEAT: u32 = 7;
+const SMALLEST_TABLE: u32 = 6;
 
 thread_local! {
     // To make one takes longer than a list does.
@@ -33,6 +34,7 @@ thread_local! {
 fn compressor() -> io::Result<Compressor<'static>> {
     let mut compressor = Compressor::new(1)?;
     compressor.set_parameter(CParameter::MinMatch(SHORTEST_REPEAT))?;
+    compressor.set_parameter(CParameter::HashLog(SMALLEST_TABLE))?;
     compressor.include_contentsize(false)?;
     Ok(compressor)
 }

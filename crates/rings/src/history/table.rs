@@ -208,11 +208,6 @@ mod tests {
 
     #[test]
     fn a_table_that_format_20_has_saved_is_read() {
-        std::fs::write(
-            "src/history/table-of-format-20.bin",
-            borsh::to_vec(&Coded(&pinned())).unwrap(),
-        )
-        .unwrap();
         assert!(Table::<3>::try_from_slice(FORMAT_20).unwrap().rows().eq(pinned().rows()));
     }
 

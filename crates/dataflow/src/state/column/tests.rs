@@ -375,7 +375,6 @@ const FORMAT_20: &[u8] = include_bytes!("item-of-format-20.bin");
 #[test]
 fn an_item_that_format_20_has_saved_is_read() {
     let ((item, elements), mut array) = (pinned(), Array::zeros(0));
-    std::fs::write("src/state/column/item-of-format-20.bin", item.write(true)).unwrap();
     for bytes in [FORMAT_20, &item.write(true)] {
         array.truncate(0);
         Item::<[u32; 9]>::read(0, &mut &bytes[..]).unwrap().apply(&mut array);
