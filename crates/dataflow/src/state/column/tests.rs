@@ -8,7 +8,7 @@ use fastrand::Rng;
 use super::pages::PAGE;
 use super::*;
 use crate::state::{Cut, Increment, Retired, Saved, States};
-use crate::{WorkerId, Zeroable};
+use crate::{WorkerId, Zeroable, numbers};
 
 /// Every segment has two pages, and some have three.
 const LARGE: u32 = (2 * SegmentSet::COUNT * PAGE + 5000) as u32;
@@ -47,7 +47,10 @@ impl<T: Pod + Send + Sync> Worker<T> {
 
     /// Adds a chunk, and returns whether it was the last.
     fn save(&self, epoch: u64, chunks: &mut Chain) -> bool {
-        let Saved::Chunk { bytes, last, segments, .. } = self.states.save(Epoch(epoch), 0) else {
+        // A chain then has both layouts, as it does after an upgrade.
+        let format = numbers::SINCE_FORMAT - u32::from((epoch as usize + chunks.len()) % 3 == 1);
+        let saved = self.states.save_in_format(Epoch(epoch), 0, format);
+        let Saved::Chunk { bytes, last, segments, .. } = saved else {
             panic!("the cut was given up");
         };
         assert!(bytes.len() < 130 << 10);
@@ -308,10 +311,37 @@ fn a_checkpoint_of_another_type_or_cut_short_is_refused() {
     let error = Worker::<u32>::new(1).restore(&chain).err().unwrap().to_string();
     assert!(error.contains("column `column` has elements of 8 bytes, and not 4"), "{error}");
 
-    let item = Item::<u64>::between(20, &[3, 19], &[], &[7, u64::MAX]).write();
     let read = |segment, mut bytes: &[u8]| Item::<u64>::read(segment, &mut bytes).is_ok();
-    assert!(read(0, &item) && !read(1, &item));
-    assert!((0..item.len()).all(|end| !read(0, &item[..end])));
+    for is_coded in [false, true] {
+        let item = Item::<u64>::between(20, &[3, 19], &[], &[7, u64::MAX]).write(is_coded);
+        assert!(read(0, &item) && !read(1, &item));
+        assert!((0..item.len()).all(|end| !read(0, &item[..end])));
+    }
+}
+
+#[test]
+fn a_save_in_format_19_has_the_layout_of_that_release() {
+    let (worker, _) = Worker::<u64>::saved(0);
+    worker.column.lock().push_zeros(3);
+    worker.column.lock().push(0x0102);
+    worker.cut(0, 1, SegmentSet::NONE);
+    let Saved::Chunk { bytes, .. } = worker.states.save_in_format(Epoch(1), 0, 19) else {
+        panic!("the cut was given up");
+    };
+    assert!(bytes[4..].starts_with(&[8, 4, 1, 3, 1, 2, 2, 1, 0]));
+}
+
+#[test]
+fn a_word_that_repeats_another_or_its_index_takes_next_to_nothing() {
+    let ((worker, _), random) = (Worker::<[u32; 3]>::saved(0), &mut Rng::with_seed(1));
+    for index in 0..PAGE as u32 {
+        let any = random.u32(1..);
+        worker.column.lock().push([any, index + 1, any]);
+    }
+    worker.cuts.make(Cut::full(Epoch(2)));
+    let chain = worker.save_all(2);
+    assert!(bytes_of(&chain) < 4 * PAGE + 200, "{}", bytes_of(&chain));
+    assert!(Worker::new(3).restore(&chain).unwrap().holds(&worker.column.lock()));
 }
 
 #[test]
@@ -324,5 +354,41 @@ fn zeros_at_the_end_of_a_column_are_restored_though_none_is_written() {
     for chain in [chain, worker.save_all(2)] {
         assert!(bytes_of(&chain) < 200);
         assert!(Worker::new(3).restore(&chain).unwrap().holds(&worker.column.lock()));
+    }
+}
+
+/// An item with every kind of list and of hint, and its elements.
+fn pinned() -> (Item<[u32; 9]>, Vec<(u32, [u32; 9])>) {
+    let element = |at: u32| {
+        let (index, any) = (3 * at + at % 3, at.wrapping_mul(0x9E37_79B9));
+        let (near, seldom) = (any % 7, u32::from(any % 5 == 0));
+        let last = [900_000 + 9 * at - near, 4 * seldom, 1 + any % 8, any >> (any % 31)];
+        (index, [any, any ^ near, 0, index + near, 7, last[0], last[1], last[2], last[3]])
+    };
+    let elements = Vec::from_iter((0..300).map(element));
+    let (indexes, values): (Vec<_>, Vec<_>) = elements.iter().copied().unzip();
+    (Item::between(1000, &indexes, &[], &values), elements)
+}
+
+const FORMAT_20: &[u8] = include_bytes!("item-of-format-20.bin");
+
+#[test]
+fn an_item_that_format_20_has_saved_is_read() {
+    let ((item, elements), mut array) = (pinned(), Array::zeros(0));
+    for bytes in [FORMAT_20, &item.write(true)] {
+        array.truncate(0);
+        Item::<[u32; 9]>::read(0, &mut &bytes[..]).unwrap().apply(&mut array);
+        assert!(array.len() == 1000 && elements.iter().all(|it| array[it.0 as usize] == it.1));
+    }
+}
+
+#[test]
+fn no_damage_to_a_coded_item_causes_a_panic() {
+    let random = &mut Rng::with_seed(0);
+    for at in 0..FORMAT_20.len() {
+        assert!(Item::<[u32; 9]>::read(0, &mut &FORMAT_20[..at]).is_err());
+        let mut bytes = FORMAT_20.to_vec();
+        bytes[at] ^= random.u8(1..);
+        _ = Item::<[u32; 9]>::read(0, &mut &bytes[..]);
     }
 }
