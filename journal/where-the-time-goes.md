@@ -446,3 +446,9 @@ Epochs 61 to 300, on all machines:
    node held 1. It also pauses a plain load for a few seconds if a swap makes a replica repeat it.
 6. **An urgent deal can still put two middles on one member,** until the next swap. We left that, since a member has
    four cores, and parting them would fetch more.
+
+## Five times the rate
+
+What limits the rate when a sale brings 10M changes a second to 128 machines: the top, the middles, the shards, saving,
+or the input? The machines were 45% idle when they fell behind. One machine of 32 cores has neither the memory for that
+graph nor the cores for that rate, and only the whole cluster has the real cost of saving to 128 nodes.
