@@ -93,6 +93,13 @@ pub(crate) const QUEUE_PER_SENDER: Duration = Duration::from_micros(500);
 /// The queue at which a lane gives up even its share of what a node may always send. The queues of
 /// all three lanes together are then well within an election timeout.
 pub(crate) const LONGEST_QUEUE: Duration = Duration::from_millis(200);
+/// A link's rate is measured over so long. What its windows have in flight is then a small part of what is counted.
+pub(crate) const LINK_MEASURED_OVER: Duration = Duration::from_millis(500);
+/// If every echo of such a period is so late, the link has a standing queue. No lane that fills a link keeps it shorter.
+pub(crate) const STANDING_QUEUE: Duration = BULK_QUEUE_TARGET.checked_div(2).unwrap();
+/// Until it has, batches and records may each have in flight what it has been seen to carry in this time. That is about
+/// a round trip to a machine that loses half of its time to its host.
+pub(crate) const IN_FLIGHT_ON_A_CLEAR_LINK: Duration = Duration::from_millis(100);
 /// After this long, or twice that, a connection's quickest round trip is measured afresh.
 pub(crate) const PATH_MEMORY: Duration = Duration::from_secs(10);
 /// How much longer that may have become. It is also the most queue that can pass for distance.

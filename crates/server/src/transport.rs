@@ -16,6 +16,7 @@ mod frame;
 mod fuzz;
 mod handshake;
 mod held;
+mod link;
 mod names;
 mod peer;
 mod peers;

@@ -76,7 +76,7 @@ impl Transport {
         // No attempt to reach these would ever fail, and so drop what waits for them.
         peers.iter().skip(addresses.len()).for_each(Peer::give_up);
         let (upkeep, peer_returned) = (Upkeep::for_nodes(addresses.len()), Notify::new());
-        let senders = Lane::ALL.map(|lane| Senders::of(lane, addresses.len() as u32));
+        let senders = Senders::of_each_lane(addresses.len() as u32);
         Transport {
             initial_nodes: addresses.len() as u32,
             times_deposed: AtomicU64::new(0),

@@ -11,7 +11,8 @@
 //! for it, an echo goes with the peer's next frame, and says for how long it was held.
 //!
 //! A node's connections share one link, so they also share a stretch that a lane may send however
-//! its echoes fare, unless they come so late that heartbeats are in danger.
+//! its echoes fare, unless they come so late that heartbeats are in danger. That stretch grows with
+//! what the [`Link`] has carried.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,9 +20,10 @@ use std::time::{Duration, Instant};
 
 use tidewater_cluster::Lane;
 
+use super::link::Link;
 use crate::timings::{
-    BULK_QUEUE_TARGET, LONGEST_QUEUE, MOST_PATH_GROWTH, PATH_MEMORY, QUEUE_PER_SENDER,
-    URGENT_QUEUE_TARGET,
+    BULK_QUEUE_TARGET, IN_FLIGHT_ON_A_CLEAR_LINK, LONGEST_QUEUE, MOST_PATH_GROWTH, PATH_MEMORY,
+    QUEUE_PER_SENDER, URGENT_QUEUE_TARGET,
 };
 
 const MAX_UNANSWERED: usize = 2;
@@ -38,13 +40,17 @@ const MANY_SHARES: usize = 13;
 pub(super) struct Senders {
     count: Arc<()>,
     has_many_shares: bool,
+    link: Arc<Link>,
 }
 
 impl Senders {
-    pub(super) fn of(lane: Lane, nodes: u32) -> Senders {
-        let has_many_shares =
-            lane == Lane::Bulk && tidewater_ledger::Topology::of(nodes).is_sparse();
-        Senders { count: Arc::default(), has_many_shares }
+    pub(super) fn of_each_lane(nodes: u32) -> [Senders; Lane::ALL.len()] {
+        let (link, is_sparse) = (Arc::default(), tidewater_ledger::Topology::of(nodes).is_sparse());
+        Lane::ALL.map(|lane| Senders {
+            count: Arc::default(),
+            has_many_shares: lane == Lane::Bulk && is_sparse,
+            link: Arc::clone(&link),
+        })
     }
 }
 
@@ -70,7 +76,9 @@ impl PathDelay {
 
 pub(super) struct Window {
     target: Duration,
-    /// The stretch that the node's busy connections may divide among themselves.
+    /// How long a queue the lane risks on a link that has had none lately.
+    risked: Duration,
+    /// The least stretch that the node's busy connections may divide among themselves.
     shared_stretch: usize,
     /// The most of that which this connection has shown that it can carry without a long queue.
     ceiling: usize,
@@ -90,10 +98,12 @@ pub(super) struct Window {
 impl Window {
     /// Bulk traffic gives way first, to keep an epoch's many hops short.
     pub(super) fn of(lane: Lane) -> Window {
-        let (shared_stretch, target) = match lane {
-            Lane::Control => (usize::MAX, Duration::ZERO),
-            Lane::Dataflow | Lane::Payload => (128 << 10, URGENT_QUEUE_TARGET),
-            Lane::Bulk => (32 << 10, BULK_QUEUE_TARGET),
+        let (shared_stretch, target, risked) = match lane {
+            Lane::Control => (usize::MAX, Duration::ZERO, Duration::ZERO),
+            Lane::Dataflow | Lane::Payload => {
+                (128 << 10, URGENT_QUEUE_TARGET, IN_FLIGHT_ON_A_CLEAR_LINK)
+            }
+            Lane::Bulk => (32 << 10, BULK_QUEUE_TARGET, BULK_QUEUE_TARGET),
         };
         let path =
             PathDelay { ever: Duration::MAX, recent: [Duration::MAX; 2], period_began: None };
@@ -102,6 +112,7 @@ impl Window {
         let ceiling = if lane == Lane::Control { usize::MAX } else { FIRST_CEILING };
         Window {
             target,
+            risked,
             shared_stretch,
             ceiling,
             own_stretch,
@@ -130,7 +141,13 @@ impl Window {
     fn stretch(&self) -> usize {
         let has_many = self.senders.as_ref().is_some_and(|it| it.has_many_shares);
         let shared = self.shared_stretch * if has_many { MANY_SHARES } else { 1 };
+        let carried = self.link().map_or(0, |it| it.carries(self.target, self.risked));
+        let shared = shared.max(carried / MAX_UNANSWERED);
         self.own_stretch.max(self.ceiling.min(shared / self.senders()))
+    }
+
+    fn link(&self) -> Option<&Link> {
+        self.senders.as_ref().map(|it| &*it.link)
     }
 
     pub(super) fn is_open(&self) -> bool {
@@ -145,6 +162,7 @@ impl Window {
     /// Counts bytes that are being sent, and returns whether a mark must follow them.
     pub(super) fn count(&mut self, bytes: usize, now: impl FnOnce() -> Instant) -> bool {
         self.sent += bytes;
+        self.link().inspect(|it| it.count(bytes));
         let is_due = self.sent >= self.stretch();
         if is_due {
             self.sent = 0;
@@ -165,6 +183,7 @@ impl Window {
         let was_full =
             self.marks.front().is_some_and(|next| has_queued || next.0 <= sent_at + took);
         let path = self.path.update(took, now);
+        self.link().inspect(|it| it.echoed(took.saturating_sub(path), now));
         let target = self.target.max(QUEUE_PER_SENDER * senders);
         let allowed = path + path / 2 + target;
         if took > path + LONGEST_QUEUE {
@@ -189,6 +208,8 @@ impl Window {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeSet;
+
     use super::*;
 
     /// Has so many connections send flat out for 20 s, over one link with an endless queue. Returns
@@ -208,7 +229,7 @@ mod tests {
         round_trip: Duration,
     ) -> (f64, Duration) {
         let (began, senders, mut echoes) =
-            (Instant::now(), Senders::of(lane, nodes), VecDeque::new());
+            (Instant::now(), Senders::of_each_lane(nodes)[lane as usize].clone(), VecDeque::new());
         let mut windows: Vec<_> = (0..connections).map(|_| Window::of(lane)).collect();
         windows.iter_mut().for_each(|window| window.join(&senders));
         let (mut now, mut free_at, mut sent, mut longest) = (began, began, 0, Duration::ZERO);
@@ -230,6 +251,44 @@ mod tests {
             windows[index].echoed(now, Duration::ZERO, true);
         }
         (sent as f64 / bytes_per_second / (now - began).as_secs_f64(), longest)
+    }
+
+    /// The bytes a second that so many connections deliver over a link with room to spare, once they have had a few good
+    /// seconds, if their machine then stands still for most of the time.
+    fn delivered_while_stalling(connections: usize) -> f64 {
+        let senders = &Senders::default();
+        let (began, at, mut echoes) = (Instant::now(), Duration::from_millis, BTreeSet::new());
+        let mut windows: Vec<_> = (0..connections).map(|_| Window::of(Lane::Dataflow)).collect();
+        windows.iter_mut().for_each(|window| window.join(senders));
+        let (mut now, mut free_at, mut sent, mut random) =
+            (began, began, 0, fastrand::Rng::with_seed(1));
+        while now < began + at(13_000) {
+            let is_stalling = now > began + at(3_000);
+            for (index, window) in windows.iter_mut().enumerate() {
+                while window.is_open() {
+                    let frame = window.frame_bytes();
+                    free_at = free_at.max(now) + Duration::from_secs_f64(frame as f64 / 200e6);
+                    sent += if is_stalling { frame } else { 0 };
+                    let stall = if is_stalling { random.u64(0..120).saturating_sub(20) } else { 0 };
+                    if window.count(frame, || now) {
+                        let last =
+                            echoes.iter().rev().find(|&&(_, of, _)| of == index).map(|it| it.0);
+                        let due = (free_at + at(2 + stall)).max(last.unwrap_or(now));
+                        echoes.insert((due, index, free_at));
+                    }
+                }
+            }
+            let (due, index, _) = echoes.pop_first().unwrap();
+            now = due;
+            windows[index].echoed(now, Duration::ZERO, true);
+        }
+        sent as f64 / 10.0
+    }
+
+    #[test]
+    fn a_machine_that_often_stands_still_keeps_the_windows_that_its_link_has_earned() {
+        let rate = delivered_while_stalling(22);
+        assert!(rate > 50e6, "{rate}");
     }
 
     #[test]

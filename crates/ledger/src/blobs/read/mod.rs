@@ -9,5 +9,5 @@ mod reader;
 
 pub(super) use self::cache::Cache;
 pub(super) use self::errands::Errands;
-pub(super) use self::pushed::PushedPayloads;
+pub(super) use self::pushed::{MAX_PUSHED_BYTES, PushedPayloads};
 pub(super) use self::reader::{Reader, Waiter};

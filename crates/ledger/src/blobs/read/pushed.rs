@@ -13,6 +13,10 @@ use crate::code::Coding;
 const MAX_PAYLOADS: usize = 64;
 const MAX_BYTES: usize = 8 << 20;
 
+/// Pushing at most doubles what a writer sends. A feeder that has to fetch one of an epoch's batches can begin only once
+/// that is final, and keeps its whole replica from starting early. So every payload is pushed that has room beside another.
+pub(in crate::blobs) const MAX_PUSHED_BYTES: usize = MAX_BYTES / 2;
+
 /// Oldest first, each with the digest of its coding.
 #[derive(Default)]
 pub(in crate::blobs) struct PushedPayloads(VecDeque<(BlobId, u64, Bytes)>);
