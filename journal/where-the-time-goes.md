@@ -452,3 +452,9 @@ Epochs 61 to 300, on all machines:
 What limits the rate when a sale brings 10M changes a second to 128 machines: the top, the middles, the shards, saving,
 or the input? The machines were 45% idle when they fell behind. One machine of 32 cores has neither the memory for that
 graph nor the cores for that rate, and only the whole cluster has the real cost of saving to 128 nodes.
+
+## One larger replica
+
+Does a replica of 46 members and 184 workers keep up with five times the rate, and what does it cost at the usual rate?
+What do larger pushes, wider windows, long turns for workers, and other pacing gain there? Those depend on stolen time
+and on the tunnels. One replica and ten spares are the least that has a large cluster's relays and early starts.

@@ -15,6 +15,7 @@ epochs or so, which the run must have, and which should not be counted.
 
 With `--freeze-at` and `--thaw-after`, the largest minority is frozen under load, and then comes back. Each feeder says
 how long latency took to be usual again, and fails if that was longer than the fault. Raise `--patience` above it.
+`--frozen` freezes only so many, and not the leader.
 
 If the cluster does not form, every machine stops with an error. Linux only.
 """
@@ -150,15 +151,22 @@ def is_announced(options: argparse.Namespace, epoch: int) -> bool:
     return bool(get(options, path, lambda lines: any(it.startswith(b"data:") for it in itertools.islice(lines, 10))))
 
 
-def lose_largest_minority(options: argparse.Namespace, node: subprocess.Popen[bytes], leader: int | None) -> bool:
-    """Freezes the leader and other nodes drawn at random, when `--freeze-at` is announced. Is this one gone for good?"""
+def to_freeze(options: argparse.Namespace, leader: int | None) -> list[int | None]:
+    """Nodes drawn at random. Every node draws the same."""
+    # A node that was not told who leads must not make them one too many.
+    *drawn, last = random.Random(0).sample(range(len(options.hosts)), (len(options.hosts) - 1) // 2)
+    if options.frozen is None:
+        return [*drawn, last if leader in drawn else leader]
+    return [last if it == leader else it for it in drawn[: options.frozen]]
+
+
+def freeze(options: argparse.Namespace, node: subprocess.Popen[bytes], leader: int | None) -> bool:
+    """Freezes this node if it is drawn, when `--freeze-at` is announced. Is it gone for good?"""
     figures = {"end": usage(node) | counters(options), "timings": get(options, "/v1/timings")}
     figures["status"] = get(options, "/v1/status")
     (options.out / f"before-freeze-{options.index}.json").write_text(json.dumps(figures))
     save_traces(options, options.freeze_at - 5)
-    # A node that was not told who leads must not make them one too many.
-    *drawn, last = random.Random(0).sample(range(len(options.hosts)), (len(options.hosts) - 1) // 2)
-    if options.index not in [*drawn, last if leader in drawn else leader]:
+    if options.index not in to_freeze(options, leader):
         return False
     path = f"/v1/announcements?from={options.freeze_at}"
     get(options, path, lambda events: any(line.startswith(b"data:") for line in events))
@@ -200,7 +208,7 @@ def serve(options, deadline):
         is_freezing = options.freeze_at is not None and reaches(options.freeze_at - 3)
         if is_freezing:
             leader = (get(options, "/v1/status") or {}).get("leader")
-            if lose_largest_minority(options, node, leader):
+            if freeze(options, node, leader):
                 return
         reaches(options.epochs)
         status = get(options, "/v1/status") or {}
@@ -283,6 +291,7 @@ def main():
     parser.add_argument("--parts", type=int, default=2)
     parser.add_argument("--epochs", type=int, default=30)
     parser.add_argument("--freeze-at", type=int, help="the epoch after which the largest minority is frozen")
+    parser.add_argument("--frozen", type=int, help="how many are frozen, if not the largest minority with the leader")
     parser.add_argument("--thaw-after", type=float, help="seconds after which it is resumed [default: never]")
     parser.add_argument("--explain-at", type=int, help="the epoch after which feeders report on the slowest so far")
     parser.add_argument("--timeout", type=float, default=540, help="seconds")
