@@ -458,3 +458,8 @@ graph nor the cores for that rate, and only the whole cluster has the real cost 
 Does a replica of 46 members and 184 workers keep up with five times the rate, and what does it cost at the usual rate?
 What do larger pushes, wider windows, long turns for workers, and other pacing gain there? Those depend on stolen time
 and on the tunnels. One replica and ten spares are the least that has a large cluster's relays and early starts.
+
+## Cores for the workers
+
+There, two steps at once took 1.7 times their CPU on quiet machines of four cores. Does the kernel put the pool's threads
+on one core, and does it pay to keep them apart? Our own machine's cores are never idle, so one small replica must tell.
