@@ -15,7 +15,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-recovery-refuses-rows-that-need-a-price](a-recovery-refuses-rows-that-need-a-price.md) | A recovery refuses the rows that need a price |
 | [an-emptied-cluster-stays-nearly-full](an-emptied-cluster-stays-nearly-full.md) | An emptied cluster stays nearly full |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
-| [flags-slow-every-epoch](flags-slow-every-epoch.md) | Every epoch takes time for each flagged account |
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
 | [hung-readers-hold-up-look-ups](hung-readers-hold-up-look-ups.md) | One node's hung reading threads hold up every look-up |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
@@ -51,6 +50,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [moving-the-owner-refused-input](moving-the-owner-refused-input.md) | Moving the chain's owner cost a full save, and input waited for it |
 | [node-cut-off-from-the-leader-serves-nothing](node-cut-off-from-the-leader-serves-nothing.md) | A node that was cut off from the leader alone served nothing |
 | [node-with-no-sound-detour-serves-nothing](node-with-no-sound-detour-serves-nothing.md) | A node with no sound detour to the leader serves nothing |
+| [old-connectors-went-on-without-keys-unasked](old-connectors-went-on-without-keys-unasked.md) | Old connectors went on without keys unasked |
 | [old-disk-votes-while-leader-is-paused](old-disk-votes-while-leader-is-paused.md) | An old disk votes after 2 s, and an acknowledged batch is gone |
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
 | [one-shard-takes-a-growing-tree](one-shard-takes-a-growing-tree.md) | One shard takes much of a growing tree |
@@ -59,7 +59,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
-| [set-time-back-succeeded-without-the-sightings](set-time-back-succeeded-without-the-sightings.md) | `set-time-back` succeeded without bringing the sightings back |
+| [rows-went-back-after-a-blocking-snapshot](rows-went-back-after-a-blocking-snapshot.md) | Rows went back after a blocking snapshot |
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |
@@ -83,6 +83,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-conversion-ran-twice](a-conversion-ran-twice.md) | A conversion ran twice if a node came late to an upgrade |
 | [a-copied-keyed-source-forgot-its-era](a-copied-keyed-source-forgot-its-era.md) | A copy of a keyed source took loads that did nothing |
 | [a-debug-build-misread-a-releases-text-ids](a-debug-build-misread-a-releases-text-ids.md) | A debug build would have misread a release's text ids |
+| [a-deleted-segment-outlived-its-deletion](a-deleted-segment-outlived-its-deletion.md) | A deleted segment outlived its deletion for a moment |
 | [a-dry-run-passed-what-load-refused](a-dry-run-passed-what-load-refused.md) | A dry run passed events that `load` refused |
 | [a-false-leap-lapsed-sightings-for-good](a-false-leap-lapsed-sightings-for-good.md) | A false leap of the clocks lapsed sightings for good |
 | [a-few-removals-killed-a-full-node](a-few-removals-killed-a-full-node.md) | A few removals killed a full node at every replay |
@@ -128,6 +129,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
 | [a-second-header-is-a-link](a-second-header-is-a-link.md) | With text ids, a second CSV header was loaded as a link |
 | [a-snapshots-floor-removed-rows-that-it-had](a-snapshots-floor-removed-rows-that-it-had.md) | A snapshot removed rows that it had |
+| [a-standbys-snapshot-left-its-older-rows](a-standbys-snapshot-left-its-older-rows.md) | A snapshot of a PostgreSQL standby left its older rows |
 | [a-start-synced-its-files-one-by-one](a-start-synced-its-files-one-by-one.md) | A start synced its files one by one |
 | [a-stray-file-ended-the-archive](a-stray-file-ended-the-archive.md) | A stray file in the store passed for a later history |
 | [a-surplus-replica-waited-for-a-broken-one](a-surplus-replica-waited-for-a-broken-one.md) | A crash soon after `set-replicas 1` held up `remove-node` for five minutes |
@@ -258,6 +260,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [few-spares-relay-every-checkpoint](few-spares-relay-every-checkpoint.md) | After a mass failure, a few slow spares relay every checkpoint |
 | [field-after-a-fragment-corrupts-it](field-after-a-fragment-corrupts-it.md) | A field after the fragment corrupted every fragment that was sent to a peer |
 | [flag-is-taken-at-once-with-a-costly-row](flag-is-taken-at-once-with-a-costly-row.md) | A flag or a link is priced without a costly row that is taken at the same moment |
+| [flags-slow-every-epoch](flags-slow-every-epoch.md) | Every epoch took time for each flagged account |
 | [flood-of-one-link-fills-the-memory](flood-of-one-link-fills-the-memory.md) | A flood of changes to one link fills a node with history, and stops input |
 | [folder-overwritten-after-a-burst-votes](folder-overwritten-after-a-burst-votes.md) | A folder that was overwritten in place after a burst of writes lost batches |
 | [follower-far-behind-catches-up-slowly](follower-far-behind-catches-up-slowly.md) | A follower that was far behind caught up at two entries a sync |
@@ -427,6 +430,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-refused-a-folder-half-way](load-refused-a-folder-half-way.md) | `load` refused a folder of over 2,000 files half-way |
 | [load-refused-a-folder-of-35000-files](load-refused-a-folder-of-35000-files.md) | `load` refused a folder of 35,000 files, and left their bookmarks |
 | [load-refuses-an-id-with-a-byte-order-mark](load-refuses-an-id-with-a-byte-order-mark.md) | `load` refused an id that begins with U+FEFF |
+| [load-skipped-a-folders-new-file-whose-rows-were-undone](load-skipped-a-folders-new-file-whose-rows-were-undone.md) | `load` skipped a folder's new file whose rows had been undone |
 | [load-skipped-a-second-unlink](load-skipped-a-second-unlink.md) | `load` skipped the second unlink of a pair, and called the epoch final |
 | [load-skipped-events-like-those-of-0-6](load-skipped-events-like-those-of-0-6.md) | `load` skipped new events if release 0.6 had loaded the same sightings |
 | [load-skipped-new-events-of-a-pair](load-skipped-new-events-of-a-pair.md) | `load` skipped new events that gave the same sightings as old ones |
@@ -637,6 +641,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [send-after-a-dry-run-sent-nothing](send-after-a-dry-run-sent-nothing.md) | `send` after `count_events` returned with no rows |
 | [send-keyed-took-rows-in-doubt](send-keyed-took-rows-in-doubt.md) | `send_keyed` took rows in doubt, and a refused call barred versions |
 | [sender-uses-up-another-tokens-batch-ids](sender-uses-up-another-tokens-batch-ids.md) | A sender used up the batch ids of another token's producer |
+| [set-time-back-succeeded-without-the-sightings](set-time-back-succeeded-without-the-sightings.md) | `set-time-back` succeeded without bringing the sightings back |
 | [shared-load-causes-an-election-or-a-generation](shared-load-causes-an-election-or-a-generation.md) | Shared load causes an election, or a new generation |
 | [short-path-is-too-far](short-path-is-too-far.md) | A path of four links is too far |
 | [shrink-to-two-leaves-a-batch-on-half-of-each-disk](shrink-to-two-leaves-a-batch-on-half-of-each-disk.md) | After a shrink to two nodes, one lost disk lost an acknowledged batch |
