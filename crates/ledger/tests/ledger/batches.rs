@@ -39,6 +39,17 @@ fn a_batch_sent_to_any_node_can_be_read_from_every_node() {
 
 #[test]
 fn the_member_that_feeds_a_batch_needs_no_fetch_though_another_node_took_it() {
+    only_the_feeder_needs_no_fetch(batch(1, None));
+}
+
+/// A producer at a high rate sends 65,536 rows at a time, which is just over 1 MiB.
+#[test]
+fn nor_does_it_for_a_batch_of_megabytes() {
+    only_the_feeder_needs_no_fetch(NewBatch { payload: vec![7; 3 << 20].into(), ..batch(1, None) });
+}
+
+fn only_the_feeder_needs_no_fetch(sent: NewBatch) {
+    let payload = sent.payload.clone();
     let mut world = World::with(16, 0, |config| config.relay_from = 8);
     let member = |node| Member {
         node: NodeId(node),
@@ -52,14 +63,14 @@ fn the_member_that_feeds_a_batch_needs_no_fetch_though_another_node_took_it() {
         plan: Default::default(),
     };
     world.call(0, |ledger, now| ledger.start_generation(new, now)).unwrap();
-    world.submit(0, batch(1, None)).unwrap();
+    world.submit(0, sent).unwrap();
     world.run_for(seconds(1));
     let taken = world.ledger(0).state().epoch(Epoch(0)).unwrap().batches[0].clone();
     let feeder = rank_of_blob(taken.blob, true, &members).index();
     for (rank, member) in members.iter().enumerate() {
         let read = world.ask(member.node.index(), |ledger, now| ledger.read_batch(&taken, now));
         assert_eq!(world.owes(&read), rank != feeder);
-        assert_eq!(world.await_answer(read), Ok(Reply::Bytes(batch(1, None).payload)));
+        assert!(world.await_answer(read) == Ok(Reply::Bytes(payload.clone())));
     }
 }
 

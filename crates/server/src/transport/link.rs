@@ -53,3 +53,26 @@ impl Link {
         bytes(&self.rate, time).max(bytes(&self.clear_rate, time_if_clear)) as usize
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_rate_is_remembered_until_the_link_is_full_and_risked_only_while_it_is_clear() {
+        let (link, mut now, ms) = (Link::default(), Instant::now(), Duration::from_millis);
+        link.echoed(Duration::ZERO, now);
+        let mut after = |bytes_per_second: usize, queues: [u64; 2]| {
+            link.count(bytes_per_second);
+            link.echoed(ms(queues[0]), now);
+            now += ms(1000);
+            link.echoed(ms(queues[1]), now);
+            link.carries(ms(125), ms(500))
+        };
+        assert_eq!(after(8000, [0, 0]), 4000);
+        assert_eq!(after(800, [150, 1]), 4000, "one late echo is no queue");
+        assert_eq!(after(800, [10, 20]), 1000);
+        assert_eq!(after(800, [150, 40]), 100, "the link has become thinner");
+        assert_eq!(after(80, [0, 0]), 400);
+    }
+}

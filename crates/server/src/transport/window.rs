@@ -30,6 +30,8 @@ const MAX_UNANSWERED: usize = 2;
 /// A shorter stretch would cost more in echoes than it saves in waiting.
 const SHORTEST_STRETCH: usize = 4 << 10;
 const FIRST_CEILING: usize = 8 << 10;
+/// This is all that a peer with a thinner link than ours need fear from one lane.
+const HIGHEST_CEILING: usize = 128 << 10;
 const LONGEST_STRETCH: usize = 4 << 20;
 /// Among hundreds of nodes, bulk has so many shared stretches: about one for each relay. Those machines are
 /// small, so their echoes are late for want of processor time, and shorter stretches would take more of it.
@@ -142,8 +144,9 @@ impl Window {
         let has_many = self.senders.as_ref().is_some_and(|it| it.has_many_shares);
         let shared = self.shared_stretch * if has_many { MANY_SHARES } else { 1 };
         let carried = self.link().map_or(0, |it| it.carries(self.target, self.risked));
-        let shared = shared.max(carried / MAX_UNANSWERED);
-        self.own_stretch.max(self.ceiling.min(shared / self.senders()))
+        let least = (shared / self.senders()).min(self.shared_stretch);
+        let share = least.max(carried / MAX_UNANSWERED / self.senders());
+        self.own_stretch.max(self.ceiling.min(share))
     }
 
     fn link(&self) -> Option<&Link> {
@@ -189,7 +192,7 @@ impl Window {
         if took > path + LONGEST_QUEUE {
             self.ceiling = self.stretch().min(self.ceiling) / 2;
         } else if was_full && took <= path + LONGEST_QUEUE / 2 {
-            self.ceiling = (2 * self.ceiling.max(SHORTEST_STRETCH)).min(self.shared_stretch);
+            self.ceiling = (2 * self.ceiling.max(SHORTEST_STRETCH)).min(HIGHEST_CEILING);
         }
         if took <= allowed {
             self.late_since = None;
@@ -255,10 +258,10 @@ mod tests {
 
     /// The bytes a second that so many connections deliver over a link with room to spare, once they have had a few good
     /// seconds, if their machine then stands still for most of the time.
-    fn delivered_while_stalling(connections: usize) -> f64 {
+    fn delivered_while_stalling(lane: Lane, connections: usize) -> f64 {
         let senders = &Senders::default();
         let (began, at, mut echoes) = (Instant::now(), Duration::from_millis, BTreeSet::new());
-        let mut windows: Vec<_> = (0..connections).map(|_| Window::of(Lane::Dataflow)).collect();
+        let mut windows: Vec<_> = (0..connections).map(|_| Window::of(lane)).collect();
         windows.iter_mut().for_each(|window| window.join(senders));
         let (mut now, mut free_at, mut sent, mut random) =
             (began, began, 0, fastrand::Rng::with_seed(1));
@@ -287,8 +290,9 @@ mod tests {
 
     #[test]
     fn a_machine_that_often_stands_still_keeps_the_windows_that_its_link_has_earned() {
-        let rate = delivered_while_stalling(22);
-        assert!(rate > 50e6, "{rate}");
+        let (records, to_delegates) =
+            (delivered_while_stalling(Lane::Dataflow, 22), delivered_while_stalling(Lane::Bulk, 4));
+        assert!(records > 50e6 && to_delegates > 10e6, "{records}, {to_delegates}");
     }
 
     #[test]
