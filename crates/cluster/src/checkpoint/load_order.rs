@@ -2,12 +2,20 @@
 //!
 //! A worker's chunks of one save may be loaded side by side, but all of them before any of the next
 //! save. Blobs are read oldest first, so a chunk only ever waits for reads that have already begun.
+//!
+//! An increment has only a chunk or two for each worker. So that one worker can still keep several cores busy,
+//! a large chunk is loaded in *parts*, each with some of its segments.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use tidewater_ledger::{BlobId, Chunk};
-use tidewater_progress::{Epoch, WorkerId};
+use tidewater_progress::{Epoch, SegmentSet, WorkerId};
+
+/// More parts would mostly wait for the same states' locks.
+const MOST_PARTS: usize = 4;
+/// A part takes about a millisecond at least.
+const LEAST_PART_BYTES: usize = 128 << 10;
 
 /// The chunks of one blob that this member's workers need.
 pub(super) type Wanted = Vec<(WorkerId, Chunk)>;
@@ -52,6 +60,18 @@ impl LoadOrder {
             earlier.next().is_none() || ignores_order
         };
         self.waiting.extract_if(.., is_next).collect()
+    }
+
+    /// Has a chunk of so many `bytes`, whose turn has come, loaded in these parts instead.
+    pub fn divide(&mut self, worker: WorkerId, chunk: Chunk, bytes: usize) -> Vec<Chunk> {
+        let count = (bytes / LEAST_PART_BYTES).min(chunk.segments.len()).clamp(1, MOST_PARTS);
+        let mut parts = vec![chunk; count];
+        parts.iter_mut().for_each(|part| part.segments = SegmentSet::NONE);
+        // They take turns, since the segments that have images are neighbours, and far the largest.
+        let segments = (0..SegmentSet::COUNT).filter(|&it| chunk.segments.contains(it));
+        segments.enumerate().for_each(|(turn, it)| parts[turn % count].segments.insert(it));
+        *self.unloaded.get_mut(&(worker, chunk.epoch)).expect("it is not loaded") += count - 1;
+        parts
     }
 
     pub fn loaded(&mut self, worker: WorkerId, chunk: Chunk) {

@@ -17,7 +17,7 @@ use super::survivors::{Source, Survivors};
 use crate::announce::Announcer;
 use crate::config::planted;
 use crate::context::{Context, Waiter};
-use crate::driver::{EngineHandle, Work};
+use crate::driver::{ChunkBytes, EngineHandle, Work};
 use crate::timing::{CHECKUP_PATIENCE, HEAD_START, LONGEST_QUEUE};
 
 /// The blobs being read or loaded at once: enough to fill the network and every core.
@@ -43,6 +43,8 @@ pub(crate) struct Restorer {
     /// The workers that may yet turn out to have survived, each with all its chunks.
     undecided: BTreeMap<WorkerId, Vec<Chunk>>,
     order: LoadOrder,
+    /// Whether chunks are loaded in parts. A full save has enough without that, and may be of a format that has none.
+    may_divide: bool,
     reading: BTreeMap<Ticket, Wanted>,
     /// The weight of each blob that is being read or loaded, and how many of its chunks are not loaded.
     held: BTreeMap<BlobId, (usize, usize)>,
@@ -57,7 +59,8 @@ impl Restorer {
         let with_chunks = |&worker| (worker, base.map_or(&[][..], |it| it.chunks(worker)).into());
         let (cut, undecided) =
             (base.map(Checkpoint::cut), workers.iter().map(with_chunks).collect());
-        Restorer { began_at: cx.now, cut, undecided, order, reading, held, skipped, budget }
+        let (began_at, may_divide) = (cx.now, base.is_some_and(Checkpoint::is_increment));
+        Restorer { began_at, cut, undecided, order, may_divide, reading, held, skipped, budget }
     }
 
     /// Takes what `survivors` have, and plans to load the rest. Workers that are `on_their_way` to the
@@ -182,7 +185,16 @@ impl Restorer {
             if planted!(cx, RestoresReplacedSegments) {
                 chunk.segments = SegmentSet::ALL;
             }
-            cx.run(Work::Restore { handle: handle.clone(), worker, chunk, bytes });
+            let parts = match self.may_divide {
+                true => self.order.divide(worker, chunk, bytes.len()),
+                false => vec![chunk],
+            };
+            self.held.get_mut(&chunk.blob).expect("its blob was read").1 += parts.len() - 1;
+            let bytes = ChunkBytes::shared(bytes);
+            for chunk in parts {
+                let (handle, bytes) = (handle.clone(), bytes.clone());
+                cx.run(Work::Restore { handle, worker, chunk, bytes });
+            }
         }
     }
 

@@ -8,5 +8,5 @@ mod task;
 
 pub use self::effect::{BuildEngine, Effect};
 pub use self::engine_handle::EngineHandle;
-pub(crate) use self::task::{Outcome, Work};
+pub(crate) use self::task::{ChunkBytes, Outcome, Work};
 pub use self::task::{Task, TaskDone};

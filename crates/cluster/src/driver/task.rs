@@ -1,7 +1,8 @@
 //! Work that grows with the size of the data, and so must stay off the control thread.
 
+use std::borrow::Cow;
 use std::fmt::Debug;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use tidewater_dataflow::{
@@ -29,7 +30,7 @@ pub(crate) enum Work {
         handle: EngineHandle,
         worker: WorkerId,
         chunk: Chunk,
-        bytes: Bytes,
+        bytes: Arc<ChunkBytes>,
     },
     RollBack {
         /// The one that the state is from.
@@ -54,6 +55,27 @@ pub(crate) enum Work {
     },
     /// Freeing gigabytes of state takes a while.
     Free(Box<dyn Debug + Send>),
+}
+
+/// A chunk as it was stored. Of the tasks that each load a part of it, the first decompresses it for all.
+#[derive(Debug)]
+pub(crate) struct ChunkBytes {
+    stored: Bytes,
+    plain: OnceLock<Result<Bytes, String>>,
+}
+
+impl ChunkBytes {
+    pub fn shared(stored: Bytes) -> Arc<ChunkBytes> {
+        Arc::new(ChunkBytes { stored, plain: OnceLock::new() })
+    }
+
+    fn plain(&self) -> Result<Bytes, String> {
+        let unpack = || match decompress(&self.stored)? {
+            Cow::Borrowed(part) => Ok(self.stored.slice_ref(part)),
+            Cow::Owned(bytes) => Ok(bytes.into()),
+        };
+        self.plain.get_or_init(unpack).clone()
+    }
 }
 
 #[derive(Debug)]
@@ -174,7 +196,7 @@ impl Task {
         const UNKNOWN: usize = 1 << 20;
         match &self.0 {
             Work::Ledger(task) => task.size(),
-            Work::Restore { bytes, .. } => bytes.len().max(UNKNOWN),
+            Work::Restore { bytes, .. } => bytes.stored.len().max(UNKNOWN),
             Work::Save { max_bytes, .. } => (*max_bytes).max(UNKNOWN),
             Work::RollBack { .. } | Work::Answer { .. } | Work::Free(_) => UNKNOWN,
         }
@@ -193,7 +215,7 @@ fn restore(
     handle: &EngineHandle,
     worker: WorkerId,
     chunk: Chunk,
-    bytes: &[u8],
+    bytes: &ChunkBytes,
 ) -> Result<(), String> {
-    handle.engine.restore(worker, &decompress(bytes)?, chunk.segments).map_err(|it| it.to_string())
+    handle.engine.restore(worker, &bytes.plain()?, chunk.segments).map_err(|it| it.to_string())
 }

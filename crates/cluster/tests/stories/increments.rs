@@ -66,6 +66,21 @@ fn follower(world: &World, owns: bool) -> u32 {
 }
 
 #[test]
+fn a_large_chunk_of_a_chain_is_loaded_in_parts_that_leave_nothing_out() {
+    let mut world = with_cargo(1, |config| {
+        (config.workers, config.checkpoints.every_epochs) = (1, 2);
+        config.checkpoints.chunk_bytes = 1 << 20;
+    });
+    steady_epochs(&mut world, 6);
+    assert!(sealed(&world).is_increment());
+    let chunks = sealed(&world).chunks(WorkerId(0)).len();
+    restart(&mut world, 0);
+    // Each digest depends on every key's count.
+    steady_epochs(&mut world, 2);
+    assert!(world.chunks_loaded(0) >= chunks + 3, "{} of {chunks}", world.chunks_loaded(0));
+}
+
+#[test]
 fn a_failure_at_any_point_of_a_rotation_replays_few_epochs_and_the_chain_goes_on() {
     let mut world = with_cargo(3, with_dear_epochs);
     let (full_at, full_bytes) = (sealed(&world).cut().epoch, sealed(&world).bytes());
