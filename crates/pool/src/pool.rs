@@ -7,7 +7,7 @@ use std::thread::{self, JoinHandle};
 use parking_lot::Mutex;
 use tidewater_dataflow::{Engine, Scratch};
 
-use crate::Bell;
+use crate::bell::{Bell, Patience};
 
 /// A fixed number of threads. Dropping it stops them, after the steps that they are taking.
 pub struct Pool {
@@ -71,9 +71,9 @@ impl Pool {
 
 impl Shared {
     fn serve(&self) {
-        let mut scratch = Scratch::default();
+        let (mut scratch, mut patience) = (Scratch::default(), Patience::default());
         loop {
-            self.bell.wait();
+            self.bell.wait(&mut patience);
             if self.stopping.load(Ordering::SeqCst) {
                 return;
             }
