@@ -6,7 +6,7 @@
 //! process then stops shrinking does the engine fail, which frees its state. The cluster then does without this node,
 //! or halts the job and says why.
 
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -25,10 +25,16 @@ const RELIEF_BYTES: u64 = 1 << 20;
 /// part of the budget is kept for it.
 const CHUNK_BYTES: u64 = 32 << 20;
 const CHUNK_ONE_IN: u64 = 8;
+/// No machine fills so much new memory in a microsecond. So a process that is far below its ceiling need not be measured
+/// again for a while.
+const MOST_BYTES_A_MICRO: u64 = 256 << 10;
 
 pub(crate) struct MemoryGuard {
     node: NodeId,
     budget: u64,
+    /// The process cannot reach its ceiling until so many microseconds after that instant.
+    made_at: Instant,
+    has_room_until: AtomicU64,
     /// Whether no room has been found since work was last held.
     is_holding: AtomicBool,
     hold: Mutex<Option<Hold>>,
@@ -49,6 +55,8 @@ impl MemoryGuard {
         MemoryGuard {
             node,
             budget,
+            made_at: Instant::now(),
+            has_room_until: 0.into(),
             is_holding: false.into(),
             hold: Mutex::default(),
             restoring: Mutex::default(),
@@ -57,8 +65,13 @@ impl MemoryGuard {
 
     /// Whether one of the engine's workers may take a step. If not, it has waited a moment.
     pub(crate) fn allows_a_step(&self, engine: &Engine) -> bool {
+        let now = self.made_at.elapsed().as_micros() as u64;
+        if now < self.has_room_until.load(Relaxed) {
+            return true;
+        }
         let size = os::resident_bytes();
-        if size < ceiling_of(self.budget) {
+        if let Some(room @ 1..) = ceiling_of(self.budget).checked_sub(size) {
+            self.has_room_until.store(now + room / MOST_BYTES_A_MICRO, Relaxed);
             self.note_room();
         } else if engine.busy_workers() > 0 {
             self.hold(engine, size);
