@@ -20,8 +20,8 @@ said which those were.
 
 The [cache](../crates/fraud/src/watch/flagged.rs) follows three things.
 
-- **Rings that change.** Their flags are [dealt](../crates/fraud/src/watch/part_flags.rs) to their parts. Up to 1,000
-  are looked up one by one, since the alert lists as many. With more, the holder reads the accounts that have parted
+- **Rings that change.** Their flags are [dealt](../crates/fraud/src/watch/part_flags.rs) to their parts. Under 256
+  are looked up one by one, since the alert lists them all. With more, the holder reads the accounts that have parted
   from most of the ring, if those are fewer, and passes the other flags on as one set. So renaming a giant reads none.
 - **Accounts that leave.** The journal has their slots and their old rings.
 - **Accounts that come.** The directory logs those that get a home, and their owner tells the new home of any flag. The

@@ -29,6 +29,8 @@ pub struct Solved {
     epoch: Epoch,
     parts: Option<Parts>,
     giants: GiantSizes,
+    /// The size of each giant that has accounts here, by its name, once that has been asked for in this epoch.
+    sizes: Option<BTreeMap<u64, u64>>,
     /// The parts of accounts that have moved here and then lost their links, so that they have no slot.
     slotless: Option<BTreeMap<u64, PartId>>,
     /// By the ring's name.
@@ -96,7 +98,8 @@ impl Solved {
         let (epoch, shard) = (comparison.epoch(), comparison.shard);
         let has_followed = self.epoch.next() == epoch && journal.has_a_past();
         self.lists.retain(|_, it| has_followed && epoch.0 - it.read_in.0 <= KEPT_EPOCHS);
-        (self.epoch, self.slotless, self.parts) = (epoch, None, None);
+        self.epoch = epoch;
+        self.end();
         self.parts = Some(Parts::new(comparison, &mut self.giants));
         self.follow(journal, shard);
         let mut settled = self.parts().settled().to_vec();
@@ -110,12 +113,14 @@ impl Solved {
 
     /// Frees the parts, once their epoch is over.
     pub fn end(&mut self) {
-        (self.parts, self.slotless) = (None, None);
+        (self.parts, self.slotless, self.sizes) = (None, None, None);
     }
 
     /// Whether some accounts here are in a giant of this name and size.
-    pub fn has_giant(&self, ring: Ring, shard: &Shard) -> bool {
-        self.giants.aliases().any(|it| shard.giant(it) == Some(ring))
+    pub fn has_giant(&mut self, ring: Ring, shard: &Shard) -> bool {
+        let giants = self.giants.aliases().filter_map(|it| shard.giant(it));
+        let sizes = self.sizes.get_or_insert_with(|| giants.map(|it| (it.id, it.size)).collect());
+        sizes.get(&ring.id) == Some(&ring.size)
     }
 
     fn parts(&self) -> &Parts {

@@ -12,8 +12,6 @@ use super::flagged::{Accounts, Flagged};
 use super::message::Flag;
 use crate::alerts::{LISTED, Share};
 
-/// So many flags of a ring are looked up one by one, since its alert lists as many. Tests take the other way more often.
-const FEW: usize = if cfg!(debug_assertions) { 1 } else { LISTED };
 /// In place of a part's place, for an account that is in none.
 const REST: u32 = u32::MAX;
 
@@ -81,8 +79,9 @@ impl PartFlags {
             graph.part_of(account).map_or(REST, |it| by_id[it.index()])
         };
 
-        let is_many = flagged.len() > FEW;
-        let has_no_rest = accounts(&places) == old.size || is_many && !graph.may_have_rest(old);
+        // Fewer are looked up one by one, since their alert lists them all.
+        let is_many = flagged.len() as u64 >= graph.giant_size();
+        let has_no_rest = accounts(&places) == old.size || is_many && !graph.has_giant(old);
         places.sort_unstable_by_key(|&it| part(it).accounts);
         let most = places.pop_if(|_| has_no_rest).unwrap_or(REST);
         if !places.is_empty() && (!is_many || flagged.len() as u64 <= accounts(&places)) {
