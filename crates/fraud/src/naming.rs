@@ -154,7 +154,7 @@ impl Namer {
                 break;
             }
             let mut register = self.own.register.lock();
-            register.prefetch_to_change(some.iter().map(|it: &Traveller<R>| it.first_choice));
+            register.prefetch(some.iter().map(|it: &Traveller<R>| it.first_choice));
             for row @ Traveller { first_choice, text, .. } in some.drain(..) {
                 let until = match row.says {
                     Says::Until(until) if links(&row) => until,

@@ -134,10 +134,6 @@ impl Tenures<'_> {
         self.paged.prefetch(codes);
     }
 
-    pub fn prefetch_to_change(&self, codes: &[u64]) {
-        self.paged.prefetch_to_change(codes);
-    }
-
     pub fn get(&self, code: u64) -> Option<Found<'_>> {
         let whole = || (!self.whole.is_empty()).then(|| self.whole.get(&code))?;
         self.paged.get(&code).copied().map(Found::Paged).or_else(|| whole().map(Found::Whole))

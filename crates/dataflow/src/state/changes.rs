@@ -9,7 +9,6 @@
 use tidewater_progress::SegmentSet;
 
 use super::positions::Positions;
-use crate::prefetch::Prefetcher;
 
 /// Something that has happened at a position in a segment.
 pub(super) enum Event<K> {
@@ -64,12 +63,6 @@ impl<K> Changes<K> {
         self.segments[segment].note(position, event)
     }
 
-    /// Those of one segment, if its next event would be noted at once.
-    #[inline]
-    pub fn of_segment(&self, segment: usize) -> Option<&SegmentChanges<K>> {
-        self.segments.get(segment).filter(|_| self.most_waiting == 0)
-    }
-
     /// Lets no more events wait.
     #[inline]
     pub fn be_exact(&mut self) {
@@ -95,13 +88,6 @@ impl<K> Changes<K> {
 }
 
 impl<K> SegmentChanges<K> {
-    /// Adds what an event at this position writes, given whether the entry `is_new`.
-    #[inline]
-    pub fn prefetch(&self, position: usize, is_new: bool, prefetcher: &mut Prefetcher) {
-        self.changed.prefetch(position, prefetcher);
-        is_new.then(|| self.added.prefetch(position, prefetcher));
-    }
-
     #[inline]
     fn note(&mut self, position: usize, event: Event<K>) -> bool {
         match event {

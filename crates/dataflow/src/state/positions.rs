@@ -1,7 +1,5 @@
 //! A set of a segment's entries: one bit for each position.
 
-use crate::prefetch::Prefetcher;
-
 #[derive(Default)]
 pub(super) struct Positions {
     words: Vec<u64>,
@@ -17,12 +15,6 @@ impl Positions {
 
     pub fn is_empty(&self) -> bool {
         self.words.iter().rev().all(|word| *word == 0)
-    }
-
-    /// Adds the word that has `position`.
-    #[inline]
-    pub fn prefetch(&self, position: usize, prefetcher: &mut Prefetcher) {
-        self.words.get(position / 64).into_iter().for_each(|word| prefetcher.add(word));
     }
 
     /// Returns whether `position` is new to the set.

@@ -160,7 +160,7 @@ impl Muting {
 
     fn count_links(&mut self) {
         let mut degrees = self.degrees.lock();
-        degrees.prefetch_to_change(&Vec::from_iter(self.uncounted.iter().map(|it| it.0)));
+        degrees.prefetch(&Vec::from_iter(self.uncounted.iter().map(|it| it.0)));
         for (account, more) in self.uncounted.drain(..) {
             let degree = degrees.get_or_insert_with(account, || 0);
             let (before, limit) = (*degree, self.limit_of_kind[kind_of(account)]);
@@ -227,7 +227,7 @@ impl Muting {
         let accounts = Vec::from_iter(self.unnoted.iter().map(|it| it.0));
         let (degrees, mut counts) = (self.degrees.lock(), self.cut_links.write(epoch));
         degrees.prefetch(&accounts);
-        counts.present.prefetch_to_change(&accounts);
+        counts.present.prefetch(&accounts);
         for (account, so, more) in self.unnoted.drain(..) {
             if so == Cut::AndPassing {
                 let degree = degrees.get(&account).copied().unwrap_or(0);

@@ -84,7 +84,7 @@ impl Records {
     pub fn write(&mut self, epoch: Epoch, pairs: impl Iterator<Item = Pair>) -> Writing<'_> {
         let Self { table, lapses, sightings, tells_of_passing } = self;
         let table = table.write(epoch);
-        table.present.prefetch_to_change(&Vec::from_iter(pairs));
+        table.present.prefetch(&Vec::from_iter(pairs));
         Writing { table, lapses, sightings, tells_of_passing: *tells_of_passing }
     }
 

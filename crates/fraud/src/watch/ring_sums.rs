@@ -114,7 +114,7 @@ impl<V: Columns> RingSums<V> {
         let mut rings = terms.chunk_by(|a, b| a.0 == b.0);
         while let some @ [_, ..] = &Vec::from_iter(rings.by_ref().take(AT_A_TIME))[..] {
             let mut table = self.table.write(epoch);
-            table.present.prefetch_to_change(&Vec::from_iter(some.iter().map(|terms| terms[0].0)));
+            table.present.prefetch(&Vec::from_iter(some.iter().map(|terms| terms[0].0)));
             for terms in some {
                 sums.fill(0);
                 table.present.get(&terms[0].0).into_iter().for_each(|it| it.read(&mut sums));

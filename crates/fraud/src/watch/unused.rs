@@ -88,7 +88,7 @@ impl Unused {
     pub fn release(&mut self, epoch: Epoch) {
         for some in std::mem::take(&mut self.passed).chunks(RELEASED_AT_A_TIME) {
             let mut register = self.registrar.register.lock();
-            register.prefetch_to_change(some.iter().copied());
+            register.prefetch(some.iter().copied());
             some.iter().for_each(|&code| register.release(code, epoch));
         }
     }
