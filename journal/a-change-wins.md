@@ -86,3 +86,6 @@ that lies before a mark in the files clears the marks. If it does not, the other
 the connector stops. A PostgreSQL standby has its primary's places, but
 [its snapshot shows that it is one](bugs/a-standbys-snapshot-left-its-older-rows.md). Release 0.6 kept the older rows in
 both.
+
+A storm on MySQL can stall with no fault of the connector. In one run of seed 3001, Debezium itself stopped with
+`internal schema size 6, but row size 5`, after a blocking snapshot, a new column and a crash. Read its log first.

@@ -55,7 +55,8 @@ impl Overtaken {
 }
 
 impl CatchingUp {
-    pub fn judge(&mut self, overtaken: &Overtaken, records: &Records) -> Cut {
+    /// A batch has `room` for about so many `records`. To wait with a full one would only read it again and again.
+    pub fn judge(&mut self, overtaken: &Overtaken, records: &Records, room: usize) -> Cut {
         let first = overtaken.first.filter(|_| !overtaken.unfinished.is_empty());
         let Some((snapshot, since)) = first else { return Cut::Here };
         let polls = self.0.extract_if(.., |it| it.0 == snapshot).next().map_or(0, |it| it.1 + 1);
@@ -64,6 +65,7 @@ impl CatchingUp {
         let earlier = records.iter().map(|it| it.iter().take_while(|it| it.time < since).count());
         match earlier.sum() {
             _ if polls >= MOST_POLLS => Cut::Here,
+            0 if records.iter().map(Vec::len).sum::<usize>() >= room - room / 8 => Cut::Here,
             0 => Cut::Later,
             count => Cut::Earlier(count),
         }
@@ -82,7 +84,7 @@ mod tests {
             overtaken.note(Found { partition, offset: time, time }, snapshot);
             records[partition].push(Record { time, ..Record::default() });
         }
-        waits.judge(&overtaken, &records)
+        waits.judge(&overtaken, &records, 8)
     }
 
     #[test]
@@ -93,6 +95,7 @@ mod tests {
             [0..2, 0..4, 2..5, 2..6].map(|it| cut(waits, &rows[it])),
             [Cut::Here, Cut::Earlier(2), Cut::Later, Cut::Here]
         );
+        assert_eq!(cut(waits, &[(0, Some(7)); 8]), Cut::Here);
     }
 
     #[test]

@@ -96,8 +96,11 @@ impl<'a> Supply<'a> {
                 self.room = (fitting * 15 / 16).clamp(1, self.largest.records);
             }
             if bytes <= self.largest.bytes || count == 1 {
-                let cut =
-                    self.catching_up.judge(&portions[0].sifted.overtaken, &portions[0].records);
+                let cut = self.catching_up.judge(
+                    &portions[0].sifted.overtaken,
+                    &portions[0].records,
+                    self.room,
+                );
                 if self.main().mapping.is_keyed {
                     self.feeds[0].source.lend(if cut == Cut::Here { 0 } else { EXTRA_BYTES });
                 }
