@@ -160,7 +160,8 @@ impl Writer {
 
     fn finish(mut self) -> Column {
         if self.filled > 0 || !self.column.bytes.is_empty() {
-            self.column.bytes.extend_from_slice(&self.word.to_le_bytes());
+            // The second word lets the last number be read.
+            self.column.bytes.extend_from_slice(&u128::from(self.word).to_le_bytes());
         }
         self.column
     }
