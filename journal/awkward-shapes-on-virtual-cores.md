@@ -78,3 +78,17 @@ to the job. Release 0.5 has no `ordinary`.
 - **The first load of a path** still takes 2.3 s against 0.7, in hops.
 
 The peaks add up to 1% less than before.
+
+## On real nodes
+
+Two nodes of 16 workers shared four busy cores, at scale 0.005 with epochs of 400 ms. Cells are bfb3ac89 → with these three changes alone. `ordinary` is the median of three alternate runs on seed 5120, and the others are single runs. Every answer that was checked was right.
+
+| Shape | p50, ms | CPU for an epoch, ms | Peak, MiB |
+|---|--:|--:|--:|
+| `ladder-storm` | 123 → 64 | 789 → 763 | 980 → 833 |
+| `shuffle` | 150 → 68 | 769 → 717 | 815 → 856 |
+| `late-graph`, which falls behind | 1,732 → 1,474 | 1,332 → 969 | 1,994 → 1,739 |
+| `ordinary` | 23 → 21 | 237 → 236 | 599 → 598 |
+| `team`, at scale 0.0005 | 96 → 62 | 445 → 396 | 615 → 620 |
+
+The latencies are noisy: the old build's three on `ordinary` were 19, 23 and 52 ms. We do not credit these changes with `team`'s.
