@@ -84,6 +84,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [one-way-to-plan](one-way-to-plan.md) | We built a single ledger command that plans any checkpoint, and have not merged it. |
 | [overlay](overlay.md) | Above 128 nodes, bundle all control traffic over one grid, and go round a relay that gives no receipt. |
 | [path-to-a-close](path-to-a-close.md) | Linger for company, relay, and send the close along with the last batch. |
+| [pushing-large-batches](pushing-large-batches.md) | A taker sends a batch of up to 4 MiB straight to the members that will feed it. |
 | [quarantine](quarantine.md) | A log that is given up is kept with its fragments, and raises an alarm. |
 | [quicker-increments](quicker-increments.md) | An increment must outrun the changes on its slowest member, within the idle part of each epoch. |
 | [quicker-recovery](quicker-recovery.md) | Have every survivor fetch, save more often, and stop waiting for the dead. |
@@ -149,6 +150,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [transport](transport.md) | One connection for each pair, with four lanes, given up after two seconds of silence. |
 | [unknown-parameters](unknown-parameters.md) | Check every query against the API's description, so that a misspelt parameter is never ignored. |
 | [what-the-fixes-cost](what-the-fixes-cost.md) | The fixes cost about 5% of CPU for a change, and about 2% of the median latency. We keep them, and have not found which fix costs what. |
+| [windows-of-slow-machines](windows-of-slow-machines.md) | A node's connections share a least window that follows what its link has carried. |
 
 ## The rings job
 

@@ -54,6 +54,25 @@ With two replicas of 184 workers, seed 11 went from 10.4 s to 5.2.
 
 The second change is within the noise. We kept it because the third and fourth rely on the same test.
 
+### One worker on several cores
+
+Each member now fetches one worker, and a worker's increments are loaded one after another, with a chunk or two in each.
+So a large chunk is loaded in up to four parts, by segments. One node restored one worker of the full size, from the
+same chain of 143 MB, on four cores of a busy machine. Its threads had real-time priority, and the runs alternated.
+
+| | Loading, s | Its CPU, s |
+|---|--:|--:|
+| Whole chunks | 0.66, 0.78, 0.86, 0.78 | 1.38, 1.45, 1.44, 1.40 |
+| Parts | 0.60, 0.63, 0.67, 0.63 | 1.49, 1.55, 1.62, 1.56 |
+
+We had expected nearly four busy cores, and got 2.4. The parts wait mostly for the locks of the same few columns, and
+then for the one that decompresses the chunk.
+
+### On real nodes
+
+36 nodes shared four cores, with three replicas of eight, at scale 0.006. Pausing a member of each stopped announcements
+for 3.1 s, and every digest was right. That shows only that it works, since the state was small.
+
 ## What failed
 
 **The first fetch ahead fed on itself.** It kept a restore's usual queue of 750 ms, and the leader feared every node
@@ -76,5 +95,6 @@ left to the failure timeout. That run then took 12 s, of which 7 were its replay
 - **The replay is now the largest part:** 2 to 4 s in those runs, at 0.25 to 0.4 s an epoch. That is within twice what
   the replica's cores need. Only a younger checkpoint shortens it, and its age is set by the slowest member of a save.
 - **The failure timeout is half of the aim.**
+- Every worker rebuilds its indexes in the first replayed epoch, which the simulator leaves out.
 - If the leader is among the lost, the fetch begins only after the election, about 0.9 s later.
 - If the owner has lost over a quarter of its home, or replicas merge, another restores in full as before.
