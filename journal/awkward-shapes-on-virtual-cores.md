@@ -81,7 +81,9 @@ The peaks add up to 1% less than before.
 
 ## On real nodes
 
-Two nodes of 16 workers shared four busy cores, at scale 0.005 with epochs of 400 ms. Cells are bfb3ac89 → with these three changes alone. `ordinary` is the median of three alternate runs on seed 5120, and the others are single runs. Every answer that was checked was right.
+Two nodes of 16 workers shared four busy cores, at scale 0.005 with epochs of 400 ms. Cells are bfb3ac89 → with these
+three changes alone. `ordinary` is the median of three alternate runs on seed 5120, and the others are single runs.
+Every answer that was checked was right.
 
 | Shape | p50, ms | CPU for an epoch, ms | Peak, MiB |
 |---|--:|--:|--:|
@@ -91,4 +93,5 @@ Two nodes of 16 workers shared four busy cores, at scale 0.005 with epochs of 40
 | `ordinary` | 23 → 21 | 237 → 236 | 599 → 598 |
 | `team`, at scale 0.0005 | 96 → 62 | 445 → 396 | 615 → 620 |
 
-The latencies are noisy: the old build's three on `ordinary` were 19, 23 and 52 ms. We do not credit these changes with `team`'s.
+The latencies are noisy: the old build's three on `ordinary` were 19, 23 and 52 ms. We do not credit these changes with
+`team`'s.
