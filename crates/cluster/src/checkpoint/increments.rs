@@ -34,6 +34,8 @@ const FEWEST_EPOCHS: u32 = 6;
 const FEWEST_IDLE_EPOCHS: u64 = 16;
 /// A chain exceeds its state by at most one part in so many of the spare room on the disks.
 const ROOM_ONE_IN: u64 = 8;
+/// The same while saves can hardly keep up. Input would have to wait for the full save that replaced the chain.
+const ROOM_IN_HASTE_ONE_IN: u64 = 2;
 /// A save mostly waits, for commits and for idle moments. One part in so many of its time is its cost.
 const COST_ONE_IN: u32 = 4;
 
@@ -63,7 +65,8 @@ pub(super) struct Increments {
     input_bytes: u64,
 }
 
-/// Only images show how large the state is, and the disks keep room by that. So a growing state needs many.
+/// Only images show how large the state is, and the disks keep room by that. So a growing state needs many,
+/// unless the workers tell of its growth, as they do for a history that is filling.
 #[derive(Default)]
 struct Growth {
     /// The sealed checkpoint, and the size of its state.
@@ -79,8 +82,10 @@ impl Growth {
         if let Some((_, before)) = last.filter(|it| it.0 != sealed.cut()) {
             let share = sealed.images().len() as f64 / SegmentSet::COUNT as f64;
             self.expected = self.expected * (1.0 - share) + before as f64 * share;
-            self.surplus =
-                self.surplus * (1.0 - share) + sealed.image_bytes() as f64 - before as f64;
+            // Whatever the size has gained beyond what the images can have shown, the workers have told.
+            let shown = sealed.most_in_new_images() as f64 - before as f64 * share;
+            let gained = sealed.image_bytes() as f64 - before as f64;
+            self.surplus = self.surplus * (1.0 - share) + gained.min(shown);
         }
     }
 
@@ -141,14 +146,18 @@ impl Increments {
         let time = LONGEST_RESTORE * members.min(cx.fewest_nodes());
         let restorable = self.pressure.bytes_per_second.unwrap_or(0) as f64 * time.as_secs_f64();
         // A replay grows while its increment is being saved, and costs more than a longer restore would.
-        // A save leaves unsaved about as much again as it covers.
-        let for_haste = match 2.0 * self.pressure.share_of_limit > HURRIED_FROM {
+        let for_haste = match self.is_in_haste() {
             true => EXCESS_IN_HASTE,
             false => self.took.div_duration_f64(SLOW_INCREMENT).min(EXCESS_IN_HASTE),
         };
         let for_restore = restorable / state_bytes(cx).max(1) as f64 - 1.0;
         let for_restore = if self.growth.is_fast() { 0.0 } else { for_restore };
         for_restore.max(for_haste).clamp(LEAST_EXCESS, MOST_EXCESS)
+    }
+
+    /// A save leaves unsaved about as much again as it covers.
+    fn is_in_haste(&self) -> bool {
+        2.0 * self.pressure.share_of_limit > HURRIED_FROM
     }
 
     /// About what the changes since the `sealed` checkpoint will take. After a long increment they may be far fewer.
@@ -167,7 +176,8 @@ impl Increments {
         // A chain is larger than its state. It must leave room for a full save, and take little from input.
         let (state, excess) =
             (sealed.image_bytes(), sealed.bytes() - sealed.image_bytes() + changes);
-        let has_room = slack >= sealed.bytes().max(excess.saturating_mul(ROOM_ONE_IN));
+        let one_in = if self.is_in_haste() { ROOM_IN_HASTE_ONE_IN } else { ROOM_ONE_IN };
+        let has_room = slack >= sealed.bytes().max(excess.saturating_mul(one_in));
         let room = (slack / ROOM_ONE_IN) as f64 / state.max(1) as f64;
         // It is steered well clear of that, since a chain with no room is replaced by a full save.
         let target = self.target_excess(cx).min(room / 2.0).max(LEAST_EXCESS);

@@ -364,7 +364,8 @@ impl Engine {
         if !self.is_complete(epoch) {
             return Saved::NotYet;
         }
-        let save = |states: &States| states.save_in_format(epoch, max_bytes, format);
+        let cut = (epoch, self.environment.cuts.images());
+        let save = |states: &States| states.save_in_format(cut, max_bytes, format);
         self.states(worker).map_or(Saved::Abandoned, save)
     }
 

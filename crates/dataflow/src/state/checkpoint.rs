@@ -2,7 +2,8 @@
 //!
 //! No key is in two chunks of one cut, so those can be restored in any order. They are written a
 //! segment at a time across all the states. Each chunk of a large save therefore has only a few
-//! segments, and can be deleted once those have later images.
+//! segments, and can be deleted once those have later images. An increment's images come last, and
+//! begin a chunk unless its changes are few. So the chunks' sizes show how large the images are.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -59,17 +60,26 @@ impl States {
 
     #[cfg(test)]
     pub fn save(&self, epoch: Epoch, max_bytes: usize) -> Saved {
-        self.save_in_format(epoch, max_bytes, u32::MAX)
+        self.save_in_format((epoch, SegmentSet::NONE), max_bytes, u32::MAX)
     }
 
-    /// The next chunk, of about `max_bytes`, of the cut that was made at the end of `epoch`.
-    pub fn save_in_format(&self, epoch: Epoch, max_bytes: usize, format: u32) -> Saved {
+    /// The next chunk, of about `max_bytes`, of the cut that was made at the end of `epoch`, with those `images`.
+    pub fn save_in_format(
+        &self,
+        (epoch, images): (Epoch, SegmentSet),
+        max_bytes: usize,
+        format: u32,
+    ) -> Saved {
         let Some(_entered) = self.enter() else { return Saved::Abandoned };
         let mut chunk = ChunkWriter::new(max_bytes, format);
         let mut turns: Vec<_> = self.by_name.values().map(|state| (0, state)).collect();
+        let mut first_image = Some(SegmentSet::COUNT - images.len());
         while let Some((turn, state)) = turns.iter_mut().min_by_key(|(turn, _)| *turn)
             && *turn < SegmentSet::COUNT
         {
+            if first_image.take_if(|first| *turn >= *first).is_some() && chunk.is_worth_a_trip() {
+                return chunk.finish(false);
+            }
             let Some(next) = state.save_some(epoch, *turn, &mut chunk) else {
                 return Saved::Abandoned;
             };

@@ -116,6 +116,11 @@ impl ChunkWriter {
         self.max_bytes.max(least).saturating_sub(self.bytes.len())
     }
 
+    /// Whether it has enough to be worth its round trip.
+    pub fn is_worth_a_trip(&self) -> bool {
+        self.bytes.len() >= LEAST_BYTES
+    }
+
     /// Lets `write` append at least one item, which is part of an image or else a change.
     pub fn add(
         &mut self,

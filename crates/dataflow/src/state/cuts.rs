@@ -132,6 +132,11 @@ impl Cuts {
         reach.iter().copied().chain(duties.base).collect()
     }
 
+    /// The images of the cut that is being saved.
+    pub fn images(&self) -> SegmentSet {
+        self.duties.lock().0.saves.map_or(SegmentSet::NONE, Cut::images)
+    }
+
     pub fn undo_bytes(&self) -> usize {
         self.undo_bytes.load(Ordering::Relaxed)
     }

@@ -473,7 +473,7 @@ fn coded_values_are_saved_as_they_were_at_the_cut_and_only_in_a_format_that_know
         (0..50).for_each(|key| _ = map.lock().remove(&key));
         (50..90).for_each(|key| map.lock().get_mut(&key).unwrap().clear());
         let Saved::Chunk { bytes, last: true, .. } =
-            states.save_in_format(Epoch(0), 1 << 20, format)
+            states.save_in_format((Epoch(0), SegmentSet::ALL), 1 << 20, format)
         else {
             panic!()
         };

@@ -116,6 +116,13 @@ impl Checkpoint {
         self.image_bytes.min(self.bytes)
     }
 
+    /// At most what the images of its latest save take: the length of those of its chunks that have any.
+    pub fn most_in_new_images(&self) -> u64 {
+        let new = self.all_chunks().filter(|it| it.epoch == self.cut.epoch);
+        let with_images = new.filter(|it| it.segments.without(self.images) != it.segments);
+        with_images.map(|it| Some(it.part?.1)).sum::<Option<u64>>().unwrap_or(self.bytes)
+    }
+
     /// Once it is sealed, an estimate of the bytes that the next increment's changes will take.
     pub fn change_bytes(&self) -> u64 {
         self.change_bytes

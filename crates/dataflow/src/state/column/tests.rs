@@ -49,7 +49,7 @@ impl<T: Pod + Send + Sync> Worker<T> {
     fn save(&self, epoch: u64, chunks: &mut Chain) -> bool {
         // A chain then has both layouts, as it does after an upgrade.
         let format = numbers::SINCE_FORMAT - u32::from((epoch as usize + chunks.len()) % 3 == 1);
-        let saved = self.states.save_in_format(Epoch(epoch), 0, format);
+        let saved = self.states.save_in_format((Epoch(epoch), self.cuts.images()), 0, format);
         let Saved::Chunk { bytes, last, segments, .. } = saved else {
             panic!("the cut was given up");
         };
@@ -325,7 +325,9 @@ fn a_save_in_format_19_has_the_layout_of_that_release() {
     worker.column.lock().push_zeros(3);
     worker.column.lock().push(0x0102);
     worker.cut(0, 1, SegmentSet::NONE);
-    let Saved::Chunk { bytes, .. } = worker.states.save_in_format(Epoch(1), 0, 19) else {
+    let Saved::Chunk { bytes, .. } =
+        worker.states.save_in_format((Epoch(1), SegmentSet::NONE), 0, 19)
+    else {
         panic!("the cut was given up");
     };
     assert!(bytes[4..].starts_with(&[8, 4, 1, 3, 1, 2, 2, 1, 0]));
@@ -390,5 +392,20 @@ fn no_damage_to_a_coded_item_causes_a_panic() {
         let mut bytes = FORMAT_20.to_vec();
         bytes[at] ^= random.u8(1..);
         _ = Item::<[u32; 9]>::read(0, &mut &bytes[..]);
+    }
+}
+
+#[test]
+fn the_images_of_an_increment_share_a_chunk_only_with_few_changes() {
+    let (worker, _) = Worker::<u64>::saved(LARGE);
+    let (images, random) = (SegmentSet::wrapping(127, 2), &mut Rng::with_seed(2));
+    for (epoch, changes, chunks) in [(1, 100, 1), (2, 20_000, 2)] {
+        (0..changes).for_each(|_| *worker.column.lock().at_mut(random.u32(..LARGE)) = any(random));
+        worker.cut(epoch - 1, epoch, images);
+        for number in 1..=chunks {
+            let saved = worker.states.save_in_format((Epoch(epoch), images), usize::MAX, u32::MAX);
+            let Saved::Chunk { last, segments, .. } = saved else { panic!("the cut was given up") };
+            assert_eq!((last, segments == images), (number == chunks, number == 2));
+        }
     }
 }
