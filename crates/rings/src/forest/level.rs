@@ -54,6 +54,8 @@ pub struct Work {
     pub digest: u64,
     /// How many times a repair has placed a vertex.
     pub placed: u64,
+    /// How many vertices are in trees.
+    pub in_trees: u32,
     /// Vertices whose parent has gone, vertices in no tree with the tree that they left, and links between trees.
     pub orphans: Vec<u32>,
     pub lost: Vec<(u32, u32)>,
@@ -110,7 +112,8 @@ impl SavedLevel {
             let large =
                 (0..).zip(trees.iter()).filter(|it| it.1.size > 0 && it.1.is(Tree::HAS_SMALLEST));
             let smallest = Smallest::of(large.map(|it| it.0), &graph);
-            *work = Work { generation, free_trees: free.collect(), smallest, ..Work::default() };
+            let (free_trees, in_trees) = (free.collect(), trees.iter().map(|it| it.size).sum());
+            *work = Work { generation, in_trees, free_trees, smallest, ..Work::default() };
         }
         let stands_for = self.stands_for.lock();
         Level { tier: self.tier, bounds: self.bounds, graph, trees, weights, stands_for, work }
@@ -306,6 +309,13 @@ impl Level<'_> {
         }
     }
 
+    #[inline]
+    pub fn forget_smallest(&mut self, tree: u32) {
+        if self.tree(tree).is(Tree::HAS_SMALLEST) {
+            self.work.smallest.forget(tree);
+        }
+    }
+
     /// Frees a touched tree if it is empty, or else makes sure of its smallest id. Returns the cost.
     ///
     /// The search of a small tree waits for [`Self::search_small_trees`].
@@ -314,9 +324,7 @@ impl Level<'_> {
         let it = *self.tree(tree);
         if it.size == 0 {
             self.work.free_trees.push(tree);
-            if it.is(Tree::HAS_SMALLEST) {
-                self.work.smallest.forget(tree);
-            }
+            self.forget_smallest(tree);
         } else if it.is(Tree::HAS_SMALLEST) {
             if it.is(Tree::STALE) {
                 let Some(least) = self.work.smallest.least(tree, &self.graph) else {
