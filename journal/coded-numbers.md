@@ -57,7 +57,7 @@ These are the 6,735 lists of two shards' increment of eight epochs, with 4.4 mil
 | **Our tokens, with zstd** | 14.46 | 8.7 | 3.8 |
 
 **We wrote the rANS coder first,** since we guessed that zstd would be slow to start for a list of 650 symbols. It is not, if
-its context is kept. So ours gained under 1%, and is now [a patch](../experiments/symbols-by-rans.patch). `pco` has no hints,
+its context is kept. So ours gained under 1%, and is now [a patch](../experiments/symbols-by-rans.patch) for 467d0975. `pco` has no hints,
 and takes over twice as long to write.
 
 The first writer took 13 ns for a number, with every guess tried for every list, and with checks on its own arithmetic.
