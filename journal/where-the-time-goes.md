@@ -446,3 +446,20 @@ Epochs 61 to 300, on all machines:
    node held 1. It also pauses a plain load for a few seconds if a swap makes a replica repeat it.
 6. **An urgent deal can still put two middles on one member,** until the next swap. We left that, since a member has
    four cores, and parting them would fetch more.
+
+## Five times the rate
+
+What limits the rate when a sale brings 10M changes a second to 128 machines: the top, the middles, the shards, saving,
+or the input? The machines were 45% idle when they fell behind. One machine of 32 cores has neither the memory for that
+graph nor the cores for that rate, and only the whole cluster has the real cost of saving to 128 nodes.
+
+## One larger replica
+
+Does a replica of 46 members and 184 workers keep up with five times the rate, and what does it cost at the usual rate?
+What do larger pushes, wider windows, long turns for workers, and other pacing gain there? Those depend on stolen time
+and on the tunnels. One replica and ten spares are the least that has a large cluster's relays and early starts.
+
+## Cores for the workers
+
+There, two steps at once took 1.7 times their CPU on quiet machines of four cores. Does the kernel put the pool's threads
+on one core, and does it pay to keep them apart? Our own machine's cores are never idle, so one small replica must tell.
