@@ -146,9 +146,8 @@ fn scan(past: &mut Past, ring: u64, after: Option<u64>, count: usize) -> Option<
         members.retain(|it| {
             it.tree != 0 && it.id >= ring && Some(it.id) > after && found.may_keep(&it.id)
         });
-        let rings = past.rings(members.iter().map(|it| it.tree))?;
-        let members = members.iter().zip(rings).filter(|it| it.1.is_some_and(|it| it.id == ring));
-        found.extend(members.map(|it| it.0.id));
+        let ours = past.runs_with_rings(&members)?.filter(|it| it.1.id == ring);
+        found.extend(ours.flat_map(|it| it.0).map(|it| it.id));
     }
     Some(found.sorted())
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use fixedbitset::FixedBitSet;
 
-use super::facts::{Kind, Next, Node};
+use super::facts::{Kind, Member, Next, Node};
 use super::journal::Journal;
 use super::keys::{Keys, in_order, prefetch_bit};
 use super::past::{Past, SCATTERED, STEP};
@@ -38,6 +38,16 @@ impl Past<'_> {
         }
         self.follow(&chains, &mut rings)?;
         Some(rings)
+    }
+
+    /// Each run of `members` that has one tree in use, with its ring. A tree's slots often follow each other.
+    pub fn runs_with_rings<'m>(
+        &mut self,
+        members: &'m [Member],
+    ) -> Option<impl Iterator<Item = (&'m [Member], Ring)> + use<'m>> {
+        let runs = members.chunk_by(|a, b| a.tree == b.tree);
+        let rings = self.rings(runs.clone().map(|run| run[0].tree))?;
+        Some(runs.zip(rings).filter_map(|(run, ring)| Some((run, ring?))))
     }
 
     /// Shows `each` the ring of every tree in use among some, in no order and perhaps more than once. It keeps no
