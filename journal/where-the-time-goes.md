@@ -463,3 +463,9 @@ and on the tunnels. One replica and ten spares are the least that has a large cl
 
 There, two steps at once took 1.7 times their CPU on quiet machines of four cores. Does the kernel put the pool's threads
 on one core, and does it pay to keep them apart? Our own machine's cores are never idle, so one small replica must tell.
+
+## Fewer, larger replicas
+
+With the cheaper job and smaller checkpoints, does 2 × 48 or 3 × 31 keep up with five times the rate, and what does each
+cost at the usual rate and in bursts? Only the whole cluster has the race between replicas, the choice of quiet members,
+and the true cost of a save.
