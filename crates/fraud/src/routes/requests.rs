@@ -47,12 +47,12 @@ pub struct Page<const N: usize> {
 }
 
 impl When {
-    pub fn is_latest(&self) -> bool {
-        self.epoch.is_none()
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.epoch.map(Epoch)
     }
 
     pub async fn snapshot(&self, workers: &Workers) -> Result<Snapshot, Problem> {
-        workers.as_of(self.epoch.map(Epoch)).await
+        workers.as_of(self.epoch()).await
     }
 }
 

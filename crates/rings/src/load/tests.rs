@@ -98,7 +98,11 @@ impl Run {
         for _ in 0..out.len().div_ceil(2) {
             let message =
                 out.swap_remove(self.random.usize(out.len().saturating_sub(999)..out.len()));
-            inboxes[self.owner(message.account())].push(message);
+            let to = match message {
+                Message::Again(to) => to.into(),
+                _ => self.owner(message.account()),
+            };
+            inboxes[to].push(message);
         }
         self.loads.iter_mut().zip(inboxes).for_each(|it| it.0.handle(&it.1, &mut self.model, out));
     }
@@ -286,6 +290,14 @@ fn a_load_places_accounts_about_as_well_as_one_thread_that_sees_the_whole_graph(
         println!("{shape} {seed}: {ours:.4?} against {best:.4?}");
         assert!(ours.open_trees < 1.5 * best.open_trees + 0.002);
         assert!(ours.ghosts < 1.2 * best.ghosts + 0.01 && ours.fullest < 1.15);
+    }
+}
+
+#[test]
+fn a_deep_graph_is_placed_in_large_pieces() {
+    for shape in ["path", "ladder", "deep-tree", "grid-critical"] {
+        let ours = quality(&loaded(Model::default(), &initial_rows(shape, 0.0003, 1), 2), 2);
+        assert!(ours.open_trees < 0.004 && ours.fullest < 1.1, "{shape}: {ours:?}");
     }
 }
 
