@@ -201,6 +201,35 @@ def test_a_copy_of_a_growing_folder_is_taken_though_its_later_files_take_links_b
     assert node.rows() == [(3, 4, 1), (5, 6, 1)]
 
 
+def test_a_folder_that_was_renamed_is_taken_after_a_later_file_has_taken_a_link_back(node: Loader) -> None:
+    head = "from,to,delta\n"
+    node.write("a/1.csv", head + "7,9,1\n1,2,1\n")
+    node.load("a", "--new")
+    node.write("b/1.csv", head + "7,9,1\n1,2,1\n")
+    for name, rows in ("b/2.csv", "7,9,-1\n3,4,1\n"), ("b/3.csv", "5,6,1\n"):
+        node.write(name, head + rows)
+        node.load("b", "--new")
+    assert node.rows() == [(1, 2, 1), (3, 4, 1), (5, 6, 1)]
+
+
+def test_a_file_with_old_rows_is_refused_though_it_follows_the_file_that_took_them_back(node: Loader) -> None:
+    days = ["7,9,1\n", "7,9,-1\n3,4,1\n", "7,9,1\n"]
+    for today, day in (0, 0), (1, 0), (1, 1), (2, 1), (2, 2):
+        node.write(f"window-{today}/{day}.csv", "from,to,delta\n" + days[day])
+    node.load("window-0", "--new")
+    node.load("window-1", "--new")
+    node.refuse("between `7` and `9`", "window-2", "--new")
+
+
+def test_a_file_with_old_rows_is_refused_though_a_new_file_sights_its_pair(node: Loader) -> None:
+    head, flags = "from,to,until\n", ("--input", "sightings", "--new")
+    node.load(node.write("monday.csv", head + f"17,19,{FAR}\n"), *flags)
+    node.load(node.write("undo.csv", "from,to\n17,19\n"), "--input", "unlinks", "--new")
+    node.write("in/1.csv", head + f"17,19,{FAR}\n")
+    node.write("in/2.csv", head + f"17,19,2020-01-01T00:00:00Z\n11,12,{FAR}\n13,14,{FAR}\n")
+    node.refuse("between `17` and `19`", "in", *flags)
+
+
 def test_a_skipped_removal_is_refused_only_if_its_pair_has_changed_since(node: Loader) -> None:
     node.client.send([(7, 9, 1), (7, 9, 1), (1, 2, 1)])
     node.load(node.write("a.csv", "from,to,delta\n7,9,-1\n1,2,-1\n"))

@@ -461,8 +461,9 @@ and on the tunnels. One replica and ten spares are the least that has a large cl
 
 ## Cores for the workers
 
-There, two steps at once took 1.7 times their CPU on quiet machines of four cores. Does the kernel put the pool's threads
-on one core, and does it pay to keep them apart? Our own machine's cores are never idle, so one small replica must tell.
+There, two steps at once took 1.7 times their CPU on quiet machines of four cores. Does the kernel put the pool's
+threads on one core, and does it pay to keep them apart? Our own machine's cores are never idle, so one small replica
+must tell.
 
 ## Fewer, larger replicas
 

@@ -11,7 +11,11 @@ growing folder. It knew a file only by its rows, so it could not tell Tuesday's 
 
 **Fix.** A file's record has a hash of its path and its time of modification. Any other file with those rows, and any
 pipe, is checked wherever it lies. The hash decides only whether to ask, so a copy of a folder is still never applied
-twice. A pair that a new file of the command changes counts as that file's.
+twice. A pair that a later file of the command changes counts as that file's.
+
+An independent test of inputs found three faults in the first fix. It left out a later file that had kept its path, so a
+renamed folder was refused for good. It added up files in the command's order, though the cluster had applied them in
+another. And a later sighting hid a pair, though that takes nothing back. Each has a test in `test_load_again.py`.
 
 **Cost.** If a folder is copied or written anew, and a sampled link of its old files has gone since, `load` fails until
 it is given `--skip-loaded`. Files that release 0.6 loaded have no such hash, and are checked as before.

@@ -148,7 +148,8 @@ pub async fn refuse_undone(
     stream::iter(effects).map(confirm).buffer_unordered(PAIRS_AT_ONCE).try_collect().await
 }
 
-/// A pair that a new file changes afterwards counts as that file's.
+/// A pair that a later file changes counts as that file's, unless that only sights it, which takes nothing back. Files'
+/// changes add up only if the cluster applied them in that order.
 fn effects(
     (files, saved): (&[Arc<CheckedFile>], &[Saved]),
     asked: &[Asked],
@@ -163,10 +164,18 @@ fn effects(
             if is_certain || certain.contains_key(&change.pair) {
                 sampled.remove(&change.pair);
                 certain.entry(change.pair).or_default().add(place, change);
-            } else if asked[place] != Asked::None && change.pair < bound
-                || sampled.contains_key(&change.pair) && !saved[place].was_loaded
-            {
+                return;
+            }
+            let Saved { epoch, was_loaded, .. } = saved[place];
+            let is_asked = was_loaded && asked[place] != Asked::None;
+            let follows = (sampled.get(&change.pair))
+                .is_some_and(|it| !was_loaded || saved[it.file].epoch <= epoch);
+            if follows && (is_asked || !matches!(change.op, Op::Sight(_))) {
                 sampled.entry(change.pair).or_default().add(place, change);
+            } else if is_asked && change.pair < bound {
+                let (pair, mut effect) = (change.pair, Effect::default());
+                effect.add(place, change);
+                sampled.insert(pair, effect);
                 if sampled.len() > SAMPLED {
                     bound = sampled.pop_last().map_or(bound, |it| it.0);
                 }
