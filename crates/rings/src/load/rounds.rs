@@ -20,7 +20,7 @@ const GROWTH: f64 = 1.25;
 const LAST_START: u32 = 7;
 const LAST_OFFERS: u32 = LAST_START + 1;
 /// How far an offer runs along a path in one round, in the first search and in the second.
-const RUNS: [u8; 2] = [16, 8];
+const RUNS: [u8; 2] = [4, 8];
 /// A piece is light under one part in so many of the most that it may weigh.
 const LIGHT_ONE_IN: u32 = 8;
 /// The second search starts as if a piece of the first had this weight.
