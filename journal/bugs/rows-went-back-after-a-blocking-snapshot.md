@@ -23,5 +23,8 @@ built.
 
 **Cost.** If a partition's last change committed within a second after a snapshot began, input waits for two seconds.
 
+An independent test of inputs found that each wait fetched more, with no bound. With rows of 100 KB the connector took
+912 MiB in place of 182. A round now ends once it holds 64 MiB of records.
+
 **Tests.** `test_no_batch_ends_among_the_changes_that_a_blocking_snapshot_has_overtaken`, and
 `a_round_ends_before_the_overtaken_changes_or_once_each_partition_has_passed_its_own`.

@@ -55,7 +55,8 @@ impl Overtaken {
 }
 
 impl CatchingUp {
-    /// A batch has `room` for about so many `records`. To wait with a full one would only read it again and again.
+    /// A batch has `room` for about so many `records`. To wait with a full one would only read it again and again. Each
+    /// wait fetches more, so wide records fill it too.
     pub fn judge(&mut self, overtaken: &Overtaken, records: &Records, room: usize) -> Cut {
         let first = overtaken.first.filter(|_| !overtaken.unfinished.is_empty());
         let Some((snapshot, since)) = first else { return Cut::Here };
@@ -63,9 +64,12 @@ impl CatchingUp {
         self.0.insert(0, (snapshot, polls));
         self.0.truncate(REMEMBERED);
         let earlier = records.iter().map(|it| it.iter().take_while(|it| it.time < since).count());
+        let all = || records.iter().flatten();
+        let is_full = all().count() >= room - room / 8
+            || all().map(|it| it.bytes).sum::<usize>() >= EXTRA_BYTES;
         match earlier.sum() {
             _ if polls >= MOST_POLLS => Cut::Here,
-            0 if records.iter().map(Vec::len).sum::<usize>() >= room - room / 8 => Cut::Here,
+            0 if is_full => Cut::Here,
             0 => Cut::Later,
             count => Cut::Earlier(count),
         }
@@ -96,6 +100,17 @@ mod tests {
             [Cut::Here, Cut::Earlier(2), Cut::Later, Cut::Here]
         );
         assert_eq!(cut(waits, &[(0, Some(7)); 8]), Cut::Here);
+    }
+
+    #[test]
+    fn a_round_does_not_wait_with_more_than_its_extra_bytes() {
+        let mut overtaken = Overtaken::default();
+        overtaken.note(Found { partition: 0, offset: 0, time: 0 }, Some(7));
+        let cut = |bytes| {
+            let records = vec![vec![Record { bytes, ..Record::default() }]];
+            CatchingUp::default().judge(&overtaken, &records, 8)
+        };
+        assert_eq!([EXTRA_BYTES - 1, EXTRA_BYTES].map(cut), [Cut::Later, Cut::Here]);
     }
 
     #[test]
