@@ -453,19 +453,151 @@ What limits the rate when a sale brings 10M changes a second to 128 machines: th
 or the input? The machines were 45% idle when they fell behind. One machine of 32 cores has neither the memory for that
 graph nor the cores for that rate, and only the whole cluster has the real cost of saving to 128 nodes.
 
+**The shards' CPU was the limit, and then one slow machine's save.** We had suspected the top. This is a release build
+of `bfb3ac89` with default settings, on the fresh seed 97127. Epochs 1 and 2 took 415 and 830 ms, and each later one 1.9
+s. After epoch 12, input was refused until we stopped, 22 s later. All 12 digests were right.
+
+In this run and all that follow, nodes kept their data on disks of 8 GiB. The feeders had 8 cores, and used under one.
+
+| What | Took | Limit | How the limit is counted |
+|---|--:|--:|---|
+| 12 epochs: p50 / p99 / worst, ms (12 over 300) | 5,221 / 10,134 / 10,134 | 20 | 15 hops of 1 ms, 2 syncs of 1 ms, and 3% of 11.1M changes at 0.9 µs on a replica's 92 cores |
+| The load, s | 62.9 | 1.2 | The longer of 274M rows at 0.4 µs on those cores, and 34 bytes a row for the log and for each replica, at the 360 MB/s seen on a link |
+
+The traced epochs, with their ms: 2 (854.1), 5 (3973.1), 8 (5922.1).
+
+| Critical path, mean ms | in all | computing | descheduled | queued | resting | in flight | syncing |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| store | 26.5 | 2.0 | 0.5 | 1.8 | 13.2 | 7.5 | 1.6 |
+| close | 125.1 | 7.1 | 0.3 | 12.8 | 6.1 | 42.4 | 56.5 |
+| compute | 3339.4 | 1464.1 | 1104.5 | 202.6 | 44.2 | 524.0 | 0.0 |
+| announce | 92.1 | 4.4 | 3.0 | 17.4 | 16.5 | 43.4 | 7.3 |
+| in all | 3583.1 | 1477.5 | 1108.3 | 234.6 | 80.0 | 617.3 | 65.4 |
+
+Messages on the path (mean): 157.
+
+| Phase, median ms | 50% | 90% | all | computing | sending | disk | for a core | for a message | for others | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| fed | 307.3 | 321.0 | 1923.5 | 61% | 3% | 9% | 18% | 8% | 0% | work 3 |
+| iteration 0 | 476.4 | 661.7 | 2343.7 | 70% | 4% | 5% | 13% | 9% | 0% | work 3 |
+| iteration 1 | 4890.5 | 4891.6 | 4894.1 | 62% | 2% | 9% | 14% | 14% | 0% | stolen 2 |
+| iteration 2 | 3792.5 | 3803.8 | 3815.8 | 64% | 4% | 6% | 15% | 10% | 0% | waiting 3 |
+| iteration 7 | 3856.8 | 3858.6 | 3859.6 | 22% | 6% | 14% | 16% | 35% | 7% | stolen 2, work 1 |
+| complete | 3862.3 | 3862.7 | 3863.7 | 15% | 6% | 19% | 8% | 28% | 24% | stolen 2, crowded 1 |
+| announced | 3884.3 | 3889.7 | 3973.1 | 58% | 7% | 12% | 10% | 12% | 2% | stolen 2, work 1 |
+
+| Phase, s | Machines | 50% | 90% | all | computing | sending | disk | stolen | idle | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Load: stored and closed | 128 | 25.6 | 25.8 | 25.9 | 16% | 20% | 7% | 13% | 44% | Node 101: waiting for others |
+| Load: computed | 94 | 54.9 | 62.0 | 62.3 | 24% | 17% | 1% | 9% | 48% | Node 100: waiting for others |
+| Load: saved and announced | 128 | 62.9 | 63.1 | 63.2 | 13% | 12% | 5% | 8% | 61% | Node 17: its host took 36% of the time that it asked for |
+
+Epochs 3 to 12, on all machines:
+
+| µs of CPU a change | In all | `pool` | not the node's | `peers` | `control` | `disk` | `flush` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| By thread | 41.1 | 16.8 | 14.9 | 2.9 | 2.4 | 1.8 | 1.0 |
+
+| Sent for | the job | input | checkpoints | control |
+|---|--:|--:|--:|--:|
+| Bytes a change | 148 | 139 | 159 | 3 |
+| Messages a machine a second | 1,447 | 187 | 68 | 519 |
+
+| Machines, ranked in each column | computing | sending | disk | stolen | idle |
+|--:|--:|--:|--:|--:|--:|
+| 10% | 3% | 15% | 4% | 2% | 16% |
+| 50% | 27% | 22% | 5% | 13% | 36% |
+| 90% | 37% | 26% | 9% | 35% | 53% |
+| 100% | 50% | 29% | 12% | 58% | 76% |
+
+| CPU for an epoch, ms: median / worst | Opening and sealing | Applying | In all |
+|---|--:|--:|--:|
+| 70 shards | 240 / 500 | 370 / 600 | 610 |
+| 15 middles | 32 / 70 | 210 / 270 | 245 |
+| 6 of the second level | 30 / 50 | 125 / 145 | 155 |
+| The top | 30 | 100 | 130 |
+
+- **A replica needed 50 core-seconds for an epoch, and had about 53.** Of a member's four cores, its host stole 0.5, the
+  kernel and the tunnel took 0.75, and our other threads 0.4.
+- **No row was applied during the first 700 to 900 ms** of an epoch, while the slowest shard sealed the last one's
+  journal.
+- **A member that lost half of its time sent its part of a save at 5 to 25 MB/s.** The other 22 were done in 8 s.
+  [Its windows](windows-of-slow-machines.md) had shrunk.
+- **Nearly all batches were fetched,** since they were just too large [to be pushed](pushing-large-batches.md).
+- This seed is among the lightest for the top. Others give it 5 to 15 times as much.
+
 ## One larger replica
 
 Does a replica of 46 members and 184 workers keep up with five times the rate, and what does it cost at the usual rate?
 What do larger pushes, wider windows, long turns for workers, and other pacing gain there? Those depend on stolen time
 and on the tunnels. One replica and ten spares are the least that has a large cluster's relays and early starts.
 
+**It kept up for eight epochs, until its second save.** These are `quick` builds with the first changes to sealing and
+to checkpoints, on seed 97127. Both ran on the same 56 machines, each of which got 2.3 times the fragments that one of
+128 would. The rate changed during the run, so the digests could not be checked.
+
+| Members | Five times the rate | The usual rate, p50 / worst ms | In bursts |
+|--:|---|--:|--:|
+| 46 | 227 to 390 ms for 8 epochs. Refused from epoch 24, and 20 s behind at worst. | 178 / 197, while it saved without a pause | 338 / 444 |
+| 23 | Not run | 100 / 126 | 316 / 380 |
+
+[A patch](../experiments/variants-for-each-epoch.patch) turned each variant on or off at random for each epoch. These
+are the changes in latency by a regression, with their standard errors.
+
+| Variant | 23, usual | 23, bursts | 46, bursts |
+|---|--:|--:|--:|
+| Workers take turns of 20 ms, so that the tunnel preempts them | −2 ± 3% | +1 ± 4% | −2 ± 5% |
+| Half the rest between packets | +2 ± 3% | +5 ± 4% | +1 ± 5% |
+| No grid for small frames | | | +14 ± 5% |
+
+We kept none. A burst's last batch reached its workers after 90 ms, of which 20 went on its upload. Applying then took
+150 ms more, on either size.
+
 ## Cores for the workers
 
-There, two steps at once took 1.7 times their CPU on quiet machines of four cores. Does the kernel put the pool's threads
-on one core, and does it pay to keep them apart? Our own machine's cores are never idle, so one small replica must tell.
+There, two steps at once took 1.7 times their CPU on quiet machines of four cores. Does the kernel put the pool's
+threads on one core, and does it pay to keep them apart? Our own machine's cores are never idle, so one small replica
+must tell.
+
+**Keeping them apart gained nothing.** [A patch](../experiments/cores-for-workers.patch) chose for each epoch whether a
+thread had a core of its own, a pair of cores, or any. Three steps at once took 1.6 to 1.7, 1.5 to 1.8 and 1.5 to 1.8
+times their CPU. So it is our other threads and the tunnel that get in their way. The run was a poor test of latency,
+since it fell behind.
+
+That was its real find. With 23 members of 27 machines at twice the rate, the state grew from 9 to 26 GB in 150 epochs,
+as its history did. The disks then had too little room for a chain, and six full saves each stopped input for about 15
+s. A history's growth no longer counts against a chain.
 
 ## Fewer, larger replicas
 
-With the cheaper job and smaller checkpoints, does 2 × 48 or 3 × 31 keep up with five times the rate, and what does each
-cost at the usual rate and in bursts? Only the whole cluster has the race between replicas, the choice of quiet members,
-and the true cost of a save.
+With the cheaper job and smaller checkpoints, does 2 × 48 keep up with five times the rate, and what does it cost at the
+usual rate and in bursts? Only the whole cluster has the race between replicas, the choice of quiet members, and the
+true cost of a save.
+
+**It does not keep up, and it nearly misses the target at the usual rate.** So the default is still 4 × 23, and the
+other is [a patch](../experiments/two-large-replicas.patch). This is one run of a `quick` build with 192 workers, on the
+fresh seed 47554, whose digests could not be checked. These machines had older processors, and the load took 69 s.
+
+| Epochs | Load | ms |
+|--:|---|---|
+| 1 to 10 | Bursts | 271 to 474 |
+| 11 to 35 | The usual rate | p50 215, worst 294 |
+| 36 to 56 | Five times that | 291, 435, 385, 597, 489, 522, 756, 1,062, and so on to 6,573 |
+
+- **The middles are the limit at that size.** In the last 500 ms of an epoch that was nearly on time, the median one
+  took 212 ms of CPU, the second level 155, the top 106 and the median shard 108. There are at most 18.
+- **A cluster that is late stays late.** An epoch that starts late takes 1.3 s, since nothing of it overlaps the last.
+- **The replica that saves was swapped for losing, six epochs into the peak.** Its next save was sealed 19 s after the
+  one before, and input waited for it. Until then checkpoints sent about 110 bytes a change, and were sealed in 2 to 4
+  s.
+- **Members and the leader took nearly all input.** A taker sends 5.7 times what it takes, which was 45 MB/s for the
+  first member and 113 for the leader. Only a cluster of over 128 sends producers on to its spares. We did not try that
+  here, where the spares are the noisiest machines.
+- A machine with no workers used 0.9 of a core, mostly to store and sync 190 fragments a second.
+
+We had planned to run 3 × 31 too, and left it out, since it has fewer cores still.
+
+## The peak again
+
+Do the cheaper job, the smaller checkpoints and the wider windows hold five times the rate with default settings? What
+do the usual rate, bursts and the loss of 16 machines give? The aims are set at that size.
