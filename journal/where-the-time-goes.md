@@ -522,7 +522,7 @@ Epochs 3 to 12, on all machines:
 - **No row was applied during the first 700 to 900 ms** of an epoch, while the slowest shard sealed the last one's
   journal.
 - **A member that lost half of its time sent its part of a save at 5 to 25 MB/s.** The other 22 were done in 8 s.
-  [Its windows](windows-of-slow-machines.md) had shrunk.
+  We blame [its windows](windows-of-slow-machines.md).
 - **Nearly all batches were fetched,** since they were just too large [to be pushed](pushing-large-batches.md).
 - This seed is among the lightest for the top. Others give it 5 to 15 times as much.
 
@@ -565,8 +565,8 @@ times their CPU. So it is our other threads and the tunnel that get in their way
 since it fell behind.
 
 That was its real find. With 23 members of 27 machines at twice the rate, the state grew from 9 to 26 GB in 150 epochs,
-as its history did. The disks then had too little room for a chain, and six full saves each stopped input for about 15
-s. A history's growth no longer counts against a chain.
+as its history did. Six saves took 15 to 18 s each, and input waited for them. By their bytes they were full ones, for
+want of room for a chain. A history's growth no longer counts against a chain.
 
 ## Fewer, larger replicas
 
@@ -593,7 +593,7 @@ fresh seed 47554, whose digests could not be checked. These machines had older p
 - **Members and the leader took nearly all input.** A taker sends 5.7 times what it takes, which was 45 MB/s for the
   first member and 113 for the leader. Only a cluster of over 128 sends producers on to its spares. We did not try that
   here, where the spares are the noisiest machines.
-- A machine with no workers used 0.9 of a core, mostly to store and sync 190 fragments a second.
+- A machine with no workers used 0.9 of a core. It stores and syncs about 190 fragments a second.
 
 We had planned to run 3 × 31 too, and left it out, since it has fewer cores still.
 

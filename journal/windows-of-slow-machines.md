@@ -9,8 +9,9 @@ machines waited far longer for [their windows](flow-control.md) than they then t
 echoes are late, and a machine that its host stops for 20 to 100 ms makes them late with no queue at all. The floor was
 256 KiB for all of a node's connections, or 12 KiB a round trip for each of 22.
 
-One such machine also held up a save for over 22 s, and input with it. It saved through a few delegates, and the
-checkpoints' lane allowed each connection at most 64 KiB a round trip, which was 2 to 3 MB/s.
+One such machine also held up a save for over 22 s, and input with it. We have no trace of that save. But a slow member
+saves through a few delegates, and the floor of the checkpoints' lane is at most 64 KiB a round trip, or 2 to 3 MB/s for
+each. In another run, such a member's bundles waited 0.2 to 1 s for their windows.
 
 ## Options
 
