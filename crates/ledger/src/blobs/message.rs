@@ -1,5 +1,6 @@
 //! What writers and readers say to holders, and what holders answer.
 
+use std::io::{self, Read};
 use std::time::Duration;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -17,6 +18,7 @@ pub(crate) enum FragmentMessage {
         /// For a copy that a new set of nodes needs: each holder's share of all that are still to come.
         still_to_copy: u64,
         /// It must come last: see [`FragmentMessage::fragment`].
+        #[borsh(deserialize_with = "read_large")]
         fragment: Bytes,
     } = 0,
     /// "Have you room for a fragment of this size?" A large one is not sent until it is invited.
@@ -107,8 +109,21 @@ pub(crate) enum FragmentMessage {
         blob: BlobId,
         /// That of the blob's coding.
         digest: u64,
+        #[borsh(deserialize_with = "read_large")]
         payload: Bytes,
     } = 17,
+}
+
+/// The library would clear its room first, and from 1 MiB on copy what it has as that grows.
+fn read_large(reader: &mut impl Read) -> io::Result<Bytes> {
+    /// The most that is set aside on the length's word.
+    const TRUSTED_BYTES: usize = 8 << 20;
+    let length = u32::deserialize_reader(reader)? as usize;
+    let mut bytes = Vec::with_capacity(length.min(TRUSTED_BYTES));
+    match reader.take(length as u64).read_to_end(&mut bytes)? == length {
+        true => Ok(bytes.into()),
+        false => Err(io::ErrorKind::UnexpectedEof.into()),
+    }
 }
 
 /// Tells a fetch from an earlier one of the same fragment.
