@@ -15,6 +15,11 @@ pub(crate) const STORE_TARGET: Duration = Duration::from_secs(1);
 /// How long a batch waits, unread, to be admitted. Waiting for less than the `Retry-After` of a
 /// refusal is cheaper for both sides than the refusal.
 pub(crate) const ADMISSION_TIMEOUT: Duration = RETRY_AFTER;
+/// How long a round of quick questions may take before they are put to the node, which can try another way. It is
+/// as long as the node waits before it asks again.
+pub(crate) const ROUND_TIMEOUT: Duration = Duration::from_millis(250);
+/// For so long after that, a late node is in no round. So a lasting fault delays few look-ups twice.
+pub(crate) const SHUN_AFTER_LATE_ROUND: Duration = Duration::from_secs(3);
 /// The `Retry-After` of a `429` or a `503`, which cannot be less.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Refusals of input that are closer together than this share their lines in the log.
@@ -93,6 +98,13 @@ pub(crate) const QUEUE_PER_SENDER: Duration = Duration::from_micros(500);
 /// The queue at which a lane gives up even its share of what a node may always send. The queues of
 /// all three lanes together are then well within an election timeout.
 pub(crate) const LONGEST_QUEUE: Duration = Duration::from_millis(200);
+/// A link's rate is measured over so long. What its windows have in flight is then a small part of what is counted.
+pub(crate) const LINK_MEASURED_OVER: Duration = Duration::from_millis(500);
+/// If every echo of such a period is so late, the link has a standing queue. No lane that fills a link keeps it shorter.
+pub(crate) const STANDING_QUEUE: Duration = BULK_QUEUE_TARGET.checked_div(2).unwrap();
+/// Until it has, batches and records may each have in flight what it has been seen to carry in this time. That is about
+/// a round trip to a machine that loses half of its time to its host.
+pub(crate) const IN_FLIGHT_ON_A_CLEAR_LINK: Duration = Duration::from_millis(100);
 /// After this long, or twice that, a connection's quickest round trip is measured afresh.
 pub(crate) const PATH_MEMORY: Duration = Duration::from_secs(10);
 /// How much longer that may have become. It is also the most queue that can pass for distance.

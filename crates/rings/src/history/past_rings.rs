@@ -2,10 +2,15 @@
 //!
 //! Most chains have not changed since, and are followed in the present. The rest are taken back through the journals.
 
+use std::ops::Range;
+
+use fixedbitset::FixedBitSet;
+
 use super::facts::{Kind, Next, Node};
+use super::journal::Journal;
 use super::keys::{Keys, in_order, prefetch_bit};
 use super::past::{Past, SCATTERED, STEP};
-use crate::fetch::push_if;
+use crate::fetch::{GROUP, push_if};
 use crate::look_up::Ring;
 use crate::shard::Shard;
 
@@ -35,6 +40,37 @@ impl Past<'_> {
         Some(rings)
     }
 
+    /// Shows `each` the ring of every tree in use among some, in no order and perhaps more than once. It keeps no
+    /// places, so most trees are only read in order, and chains that meet in a giant's alias go on as one.
+    pub fn each_ring(&mut self, trees: Range<u32>, mut each: impl FnMut(Ring)) -> Option<()> {
+        let mut level = Vec::from_iter(trees.map(|it| Node::new(Kind::Tree, it)));
+        let (mut others, mut cost) = (Vec::new(), 1);
+        while !level.is_empty() {
+            let mut onward = Vec::new();
+            for nodes in level.chunks(STEP / cost) {
+                let (shard, open, changed) = self.present_and_changed()?;
+                for (place, &node) in nodes.iter().enumerate() {
+                    nodes.get(place + GROUP).inspect(|it| it.prefetch(shard));
+                    if has_changed(node, open, changed) {
+                        others.push(node);
+                        continue;
+                    }
+                    match Next::now(shard, node) {
+                        Next::Node(next) if onward.last() != Some(&next) => onward.push(next),
+                        Next::Node(_) | Next::Nothing => {}
+                        Next::Ring(ring) => each(ring),
+                    }
+                }
+                self.spend(cost * nodes.len());
+            }
+            (level, cost) = (onward, SCATTERED);
+        }
+        let mut rings = vec![None; others.len()];
+        self.follow(&Vec::from_iter((0..).zip(others)), &mut rings)?;
+        rings.into_iter().flatten().for_each(each);
+        Some(())
+    }
+
     /// Writes the ring of each chain that has not changed. Returns the others, each at its first node that has.
     fn follow_unchanged(
         &mut self,
@@ -52,9 +88,7 @@ impl Past<'_> {
                     open.inspect(|it| it.prefetch_node(node));
                 }
                 unfinished.retain_mut(|(place, node)| {
-                    if changed.contains(node.0 as usize)
-                        || open.is_some_and(|it| it.has_node(*node))
-                    {
+                    if has_changed(*node, open, changed) {
                         others.push((*place, *node));
                         return false;
                     }
@@ -104,4 +138,10 @@ impl Past<'_> {
         }
         Some(())
     }
+}
+
+/// Whether the open journal has an entry for a node, or any of the later ones, whose nodes are `changed`.
+#[inline]
+fn has_changed(node: Node, open: Option<&Journal>, changed: &FixedBitSet) -> bool {
+    changed.contains(node.0 as usize) || open.is_some_and(|it| it.has_node(node))
 }

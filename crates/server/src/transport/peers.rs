@@ -76,7 +76,7 @@ impl Transport {
         // No attempt to reach these would ever fail, and so drop what waits for them.
         peers.iter().skip(addresses.len()).for_each(Peer::give_up);
         let (upkeep, peer_returned) = (Upkeep::for_nodes(addresses.len()), Notify::new());
-        let senders = Lane::ALL.map(|lane| Senders::of(lane, addresses.len() as u32));
+        let senders = Senders::of_each_lane(addresses.len() as u32);
         Transport {
             initial_nodes: addresses.len() as u32,
             times_deposed: AtomicU64::new(0),
@@ -181,6 +181,11 @@ impl Transport {
     pub(crate) fn take_packets(&self) -> impl Iterator<Item = (NodeId, (u64, u64))> {
         let counts = self.peers.iter().map(Peer::take_packets);
         (0..).map(NodeId).zip(counts).filter(|&(_, counts)| counts != (0, 0))
+    }
+
+    /// Whether a message for that peer would leave without waiting for a connection.
+    pub(crate) fn is_up(&self, peer: NodeId) -> bool {
+        self.peers.get(peer.index()).is_some_and(Peer::is_up)
     }
 
     pub(crate) fn connected_peers(&self) -> u64 {
