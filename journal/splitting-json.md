@@ -14,9 +14,14 @@ as text through several layers. Looking names up was a further fifth.
 
 | Option | Verdict |
 |---|---|
-| Another library | Argued only. Those that build a tree round numbers or hide a repeated field, and an error's words would change. |
+| `serde_json` alone, with the changes below | It takes 181 ns to split a link of 91 bytes, and 943 for a Debezium event of 479. |
+| `sonic-rs` 0.5, by its iterator over an object | 242 and 674 ns, built for any x86-64 as our releases are. |
 | Read each object once, and pass it down | Argued only. It would not help a load, and touches every check of a Debezium event. |
-| **A scanner that only ever says yes** | Built, in [150 lines](../crates/server/src/rows/members.rs). A test holds it to the library on 100,000 damaged objects. |
+| **A scanner that only ever says yes** | 92 and 369 ns. Built, in [150 lines](../crates/server/src/rows/members.rs). A seeded test holds it to `serde_json` on 100,000 damaged objects. |
+
+With the scanner switched off and on in one build, the load below took 4.4, 4.3 and 5.9 s against 3.0, 3.2 and 3.2. A
+keyed event took 12.9, 9.4 and 11.4 µs against 10.9, 8.3 and 8.8. So it gains over a quarter of a load by itself, and 11
+to 22% of the connector.
 
 Three smaller changes came with it. The connector finds a field by a tag of its name, and most names that it asks for
 are absent. Each thread remembers the roles of names, which the connector used to work out for every record. And a row
