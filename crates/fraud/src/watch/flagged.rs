@@ -81,9 +81,9 @@ impl Accounts {
     }
 }
 
-/// How many of a ring's accounts may get an alert of their own, for the sake of these flags.
+/// How many of a ring's accounts may get an alert of their own. Each further flag can give one more piece such an alert.
 fn watched(ring: Ring, flagged: &Accounts) -> u64 {
-    ring.size.min(MOST_WATCHED * flagged.len() as u64)
+    ring.size.min(MOST_WATCHED + flagged.len() as u64 - 1)
 }
 
 impl Flagged {
@@ -96,7 +96,7 @@ impl Flagged {
         self.lone > 0
     }
 
-    /// How many accounts their rings have, counting at most [`MOST_WATCHED`] for each flag.
+    /// How many accounts of their rings are [watched](MOST_WATCHED).
     pub fn watched(&self) -> u64 {
         self.watched
     }
@@ -135,5 +135,19 @@ impl Flagged {
         if self.rings.capacity() > 4 * self.rings.len() {
             self.rings.shrink_to_fit();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_further_flag_in_a_giant_has_only_one_more_account_watched() {
+        let (mut flagged, giant) = (Flagged::default(), Ring { id: 0, size: 1_000_000 });
+        (0..1000).for_each(|it| flagged.add(giant, Accounts::One(it)));
+        assert_eq!(flagged.watched(), MOST_WATCHED + 999);
+        (0..1000).for_each(|it| flagged.remove(giant, it));
+        assert_eq!(flagged.watched(), 0);
     }
 }
