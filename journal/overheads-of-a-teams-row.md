@@ -47,7 +47,10 @@ each epoch.
 | Three nodes, on three fresh seeds, with an epoch every 1.5 s | 23.8, 30.0, 23.6 | 23.1, 27.8, 21.8 |
 | The scorecard's eight nodes and sizes, on one, with an epoch every 3 s | 78.5 | 73.0 |
 
-Peak memory moved by -6 to +1%, which is its noise. Latency could not be judged on that machine.
+With look-ups, and with all the other work on speed since 0.6, two fresh seeds went from 27.0 and 28.6 µs to 23.9 and
+25.1.
+
+Peak memory moved by -6 to +3%, which is its noise. Latency could not be judged on that machine.
 
 ## What gained nothing
 
