@@ -186,6 +186,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [no-added-rounds](no-added-rounds.md) | The labeller finds the components that samples have left open, and deputies route a flood without spreading it. |
 | [opening-an-epoch](opening-an-epoch.md) | Seal the last journal in short steps whose cache misses overlap, and do a third of that while waiting for verdicts. It holds up a cluster that is behind for under half as long, but rows still wait for it. |
 | [outliers](outliers.md) | Let labels show which segments would have to search, and have those probe all their links at once. |
+| [overheads-of-a-teams-row](overheads-of-a-teams-row.md) | Four overheads are cut, which saves 3 to 7%. The aim of 12 µs is missed, since no part of the rest is large. |
 | [placing-a-load](placing-a-load.md) | A load holds its rows back, chooses every new account's home by a search among the owners, and then sends the rows on their usual way. |
 | [probing-ahead](probing-ahead.md) | Send probes while changes are applied, drop the compaction at the cut-off, and keep the coordinator's input small. |
 | [ranks](ranks.md) | Note neighbours' ranks on links, give hubs slack, and lower a rank only for an orphan. |

@@ -44,4 +44,7 @@ machine. An epoch's figure is the median of 11, once the flags have been saved.
 
 ## The cost
 
-The cache takes 30 to 60 bytes for a ring with one flag, which is about what each epoch used to allocate. The forecast now counts up to 64 of a flagged ring's accounts as watched, and one more for each further flag. It used to count 64 if the ring had changed, and 64 for each flag if it had not. We first kept the greater of those for every epoch, and that [refused sightings too soon](bugs/a-flagged-giant-took-fewer-sightings.md).
+The cache takes 30 to 60 bytes for a ring with one flag, which is about what each epoch used to allocate. The forecast
+now counts up to 64 of a flagged ring's accounts as watched, and one more for each further flag. It used to count 64 if
+the ring had changed, and 64 for each flag if it had not. We first kept the greater of those for every epoch, and that
+[refused sightings too soon](bugs/a-flagged-giant-took-fewer-sightings.md).
