@@ -683,6 +683,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [test-of-a-backlog-fails-on-slow-disks](test-of-a-backlog-fails-on-slow-disks.md) | The test of look-ups in a backlog fails on slow disks |
 | [test-of-a-kill-in-a-loop-is-flaky](test-of-a-kill-in-a-loop-is-flaky.md) | The test of a kill inside a loop could miss its case, or pass without it |
 | [test-of-a-stall-in-bench-is-flaky](test-of-a-stall-in-bench-is-flaky.md) | The test of how `bench` times a stall could stop the node too late |
+| [test-of-a-tiny-node-is-flaky](test-of-a-tiny-node-is-flaky.md) | The test of a tiny node failed one run in twelve |
 | [test-of-chains-assumes-a-late-first-save](test-of-chains-assumes-a-late-first-save.md) | The test of chains assumes that the first save comes late |
 | [test-of-replacing-nodes-is-flaky](test-of-replacing-nodes-is-flaky.md) | The test of replacing every node gave an election only 3 s |
 | [test-of-stalled-uploads-is-flaky](test-of-stalled-uploads-is-flaky.md) | The test of unfinished uploads failed one run in 33 |
