@@ -20,20 +20,22 @@ zstd, for increments with no images. Eight nodes send 1.75 times as much, and 12
 | **In all** | **179** | **112** | **112** |
 
 The last column's epochs were busier. **We had expected the columns to be most of it, and history is over half.** The
-scorecard's 450 bytes are far more than these, which is [a matter of images and of how often a cut is made](fewer-images.md).
+scorecard's 450 bytes are far more than these, which is
+[a matter of images and of how often a cut is made](fewer-images.md).
 
-zstd did little for the journals, whose tables are packed bit by bit, and whose sorted slots took 20 bits where their gaps
-have 7. In a column's item it mixed the planes of eight fields under one Huffman table, which cost a fifth.
+zstd did little for the journals, whose tables are packed bit by bit, and whose sorted slots took 20 bits where their
+gaps have 7. In a column's item it mixed the planes of eight fields under one Huffman table, which cost a fifth.
 
 ## What we did
 
-[`numbers`](../crates/dataflow/src/numbers/mod.rs) tells each number as its distance from zero, from the number before it,
-or from a hint. A column's hint is the element's index or one of its earlier words, whichever a sample favours: a vertex's
-parent is often beside it, and is often its first neighbour. A table's hint is its first column. Nothing changes in memory.
+[`numbers`](../crates/dataflow/src/numbers/mod.rs) tells each number as its distance from zero, from the number before
+it, or from a hint. A column's hint is the element's index or one of its earlier words, whichever a sample favours: a
+vertex's parent is often beside it, and is often its first neighbour. A table's hint is its first column. Nothing
+changes in memory.
 
-The cluster's format decides which layout is written, as each chunk is taken. So a rolling upgrade saves in the old layout
-until its way back has ended. A journal is now cloned under its lock, and packed by the saving thread. The open journal
-used to be packed on the worker's thread, as the epoch after a cut opened.
+The cluster's format decides which layout is written, as each chunk is taken. So a rolling upgrade saves in the old
+layout until its way back has ended. A journal is now cloned under its lock, and packed by the saving thread. The open
+journal used to be packed on the worker's thread, as the epoch after a cut opened.
 
 | Bytes for a change, or a loaded row | Format 19, after zstd | Format 20 |
 |---|--:|--:|
@@ -46,7 +48,8 @@ used to be packed on the worker's thread, as the epoch after a cut opened.
 
 ## Beside the libraries
 
-These are the 6,735 lists of two shards' increment of eight epochs, with 4.4 million numbers. Each time is the best of three.
+These are the 6,735 lists of two shards' increment of eight epochs, with 4.4 million numbers. Each time is the best of
+three.
 
 | Coding | Bits | To write, ns | To read, ns |
 |---|--:|--:|--:|
@@ -56,15 +59,16 @@ These are the 6,735 lists of two shards' increment of eight epochs, with 4.4 mil
 | Our tokens, with an rANS coder of our own | 14.36 | 7.2 | 4.2 |
 | **Our tokens, with zstd** | 14.46 | 8.7 | 3.8 |
 
-**We wrote the rANS coder first,** since we guessed that zstd would be slow to start for a list of 650 symbols. It is not, if
-its context is kept. So ours gained under 1%, and is now [a patch](../experiments/symbols-by-rans.patch) for 467d0975. `pco` has no hints,
-and takes over twice as long to write.
+**We wrote the rANS coder first,** since we guessed that zstd would be slow to start for a list of 650 symbols. It is
+not, if its context is kept. So ours gained under 1%, and is now [a patch](../experiments/symbols-by-rans.patch) for
+467d0975. `pco` has no hints, and takes over twice as long to write.
 
 The first writer took 13 ns for a number, with every guess tried for every list, and with checks on its own arithmetic.
 
 ## What is left
 
-Ids are two fifths of an increment, and have 64 bits of information each. All of these were argued from counts, and not built.
+Ids are two fifths of an increment, and have 64 bits of information each. All of these were argued from counts, and not
+built.
 
 | Option | It would spare | Why not |
 |---|--:|---|

@@ -30,6 +30,8 @@ const LEAST_WORK_ONE_IN: u32 = 6;
 /// Each cut saves its last epoch's journal, and the busiest words, once more. So an increment of one epoch has twice the
 /// bytes for a change that one of so many has. Epochs that are longer than usual count by their time.
 const FEWEST_EPOCHS: u32 = 6;
+/// Changes of one part in so many of the state do not wait for that, or only a full save would soon do.
+const MOST_PUT_OFF_ONE_IN: u64 = 4;
 /// So many epochs without input are no mere pause in it.
 const FEWEST_IDLE_EPOCHS: u64 = 16;
 /// A chain exceeds its state by at most one part in so many of the spare room on the disks.
@@ -86,6 +88,9 @@ impl Growth {
             let shown = sealed.most_in_new_images() as f64 - before as f64 * share;
             let gained = sealed.image_bytes() as f64 - before as f64;
             self.surplus = self.surplus * (1.0 - share) + gained.min(shown);
+        } else if last.is_none() && !sealed.is_increment() {
+            // That was a whole turn. The next few images alone would mislead, since a map's first segments are its largest.
+            self.expected = sealed.image_bytes() as f64;
         }
     }
 
@@ -134,7 +139,10 @@ impl Increments {
         if cx.state().retained_batch_bytes() >= enough {
             let epochs = cx.state().open_epoch().next().0 - cx.state().first_epoch().0;
             let is_recent = |at| cx.now < at + USUAL_PERIOD * FEWEST_EPOCHS;
-            let is_short = epochs < FEWEST_EPOCHS.into() && self.cut_at.is_some_and(is_recent);
+            let so_far = cx.state().retained_batch_bytes().saturating_mul(changes_per_input);
+            let is_short = epochs < FEWEST_EPOCHS.into()
+                && self.cut_at.is_some_and(is_recent)
+                && so_far < state_bytes(cx) / MOST_PUT_OFF_ONE_IN;
             return if is_short { most / LEAST_WORK_ONE_IN } else { Duration::ZERO };
         }
         (self.took / COST_ONE_IN).clamp(most / LEAST_WORK_ONE_IN, most)

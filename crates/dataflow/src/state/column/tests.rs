@@ -359,8 +359,10 @@ fn zeros_at_the_end_of_a_column_are_restored_though_none_is_written() {
     }
 }
 
+type Wide = [u32; 9];
+
 /// An item with every kind of list and of hint, and its elements.
-fn pinned() -> (Item<[u32; 9]>, Vec<(u32, [u32; 9])>) {
+fn pinned() -> (Item<Wide>, Vec<(u32, Wide)>) {
     let element = |at: u32| {
         let (index, any) = (3 * at + at % 3, at.wrapping_mul(0x9E37_79B9));
         let (near, seldom) = (any % 7, u32::from(any % 5 == 0));
@@ -379,7 +381,7 @@ fn an_item_that_format_20_has_saved_is_read() {
     let ((item, elements), mut array) = (pinned(), Array::zeros(0));
     for bytes in [FORMAT_20, &item.write(true)] {
         array.truncate(0);
-        Item::<[u32; 9]>::read(0, &mut &bytes[..]).unwrap().apply(&mut array);
+        Item::<Wide>::read(0, &mut &bytes[..]).unwrap().apply(&mut array);
         assert!(array.len() == 1000 && elements.iter().all(|it| array[it.0 as usize] == it.1));
     }
 }
@@ -388,10 +390,10 @@ fn an_item_that_format_20_has_saved_is_read() {
 fn no_damage_to_a_coded_item_causes_a_panic() {
     let random = &mut Rng::with_seed(0);
     for at in 0..FORMAT_20.len() {
-        assert!(Item::<[u32; 9]>::read(0, &mut &FORMAT_20[..at]).is_err());
+        assert!(Item::<Wide>::read(0, &mut &FORMAT_20[..at]).is_err());
         let mut bytes = FORMAT_20.to_vec();
         bytes[at] ^= random.u8(1..);
-        _ = Item::<[u32; 9]>::read(0, &mut &bytes[..]);
+        _ = Item::<Wide>::read(0, &mut &bytes[..]);
     }
 }
 
