@@ -26,7 +26,9 @@ be.
 
 - **Input alone makes no increment due before six epochs or 6 s.** The rule for work stands: one is due once the unsaved
   epochs have taken 0.25 s after their closes. So this adds at most that much to a replay, which is a sixtieth of the
-  limit on unsaved work, and nothing where saves follow each other without a break. The limit itself is untouched. Changes of a quarter of the state do not wait: a tiny job's six epochs came to more than its state, and then only full saves were made, and seldom.
+  limit on unsaved work, and nothing where saves follow each other without a break. The limit itself is untouched.
+  Changes of a quarter of the state do not wait: a tiny job's six epochs came to more than its state, and then only full
+  saves were made, and seldom.
 - **New entries of a history count as images' bytes,** as far as they make their map larger than it has been. The
   ledger's figure for the state then follows at once, and so do the disks' forecasts.
 - **An increment's images begin a chunk of their own,** unless its changes are under 64 KiB. The leader can then see how

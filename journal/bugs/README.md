@@ -451,6 +451,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [long-outage-lapses-more-than-is-reserved](long-outage-lapses-more-than-is-reserved.md) | A long outage lapses more sightings than are reserved for |
 | [look-up-of-latest-epoch-is-gone](look-up-of-latest-epoch-is-gone.md) | A look-up that names no epoch gets a final `410` |
 | [look-ups-that-timed-out-keep-input-stalled](look-ups-that-timed-out-keep-input-stalled.md) | A burst of look-ups stops all input, long after the last has timed out |
+| [look-ups-waited-for-a-slow-witness](look-ups-waited-for-a-slow-witness.md) | Look-ups on healthy nodes waited for one slow follower |
 | [lossy-leader-took-its-losses-for-congestion](lossy-leader-took-its-losses-for-congestion.md) | A lossy leader took its own losses for congestion |
 | [lossy-link-stalls-the-cluster](lossy-link-stalls-the-cluster.md) | One link that was lossy, or kept resetting, stalled the cluster |
 | [lossy-minority-on-the-grid-recovers-late](lossy-minority-on-the-grid-recovers-late.md) | On the grid, recovery from a lossy minority of nearly half could take over 30 s |

@@ -1,7 +1,7 @@
 //! Carries [rounds of quick questions](Bearings) between the threads that ask and those that answer.
 //!
 //! ```text
-//! route ─▶ socket ─▶ peer's transport ─▶ its pool ─▶ socket ─▶ transport ─▶ route, once all have replied
+//! route ─▶ socket ─▶ peer's transport ─▶ its pool ─▶ socket ─▶ transport ─▶ route, once enough have replied
 //! ```
 //!
 //! No control thread is on that way. A round that fails for any reason only says so, and its caller then asks the node,
@@ -210,7 +210,9 @@ impl Switchboard {
 
     fn hear(&self, from: NodeId, number: u64, reply: Option<ShareReply>) {
         let mut sent = self.sent.lock();
-        if sent.rounds.get_mut(&number).is_some_and(|it| it.0.hear(from, reply)) {
+        let is_over =
+            |it: &mut Round| it.hear(from, reply) || self.bearings.read().is_satisfied(it);
+        if sent.rounds.get_mut(&number).map(|it| &mut it.0).is_some_and(is_over) {
             let (round, _, gathering) = sent.rounds.remove(&number).expect("it was just seen");
             drop(sent);
             let outcome = self.bearings.read().conclude(round);

@@ -213,12 +213,9 @@ impl Bearings {
         }
         if as_latest {
             let (leader, others) = self.witnesses.split_first()?;
-            let is_asked = |parts: &[(Run, _, _)], node| {
-                node == us.node || parts.iter().any(|it| it.0.node == node)
-            };
+            // All are asked, so that the quickest majority will do.
             for &run in [leader].into_iter().chain(others.iter().filter(|it| is_near(it))) {
-                let is_needed = run == *leader || !self.is_majority(|it| is_asked(&parts, it));
-                if is_needed && !is_asked(&parts, run.node) {
+                if run.node != us.node && parts.iter().all(|it| it.0.node != run.node) {
                     parts.push((run, Vec::new(), Vec::new()));
                 }
             }
@@ -270,20 +267,24 @@ impl Bearings {
         self.membership.as_ref().is_some_and(|it| it.has_majority(is_counted))
     }
 
-    /// The generation and the answers of a round that has had all its replies, unless it had to show that its epoch is
-    /// the latest, and has not.
-    pub fn conclude(&self, round: Round) -> Option<(Generation, Vec<Bytes>)> {
-        if let Some((epoch, words)) = &round.latest {
+    /// Whether a round has all its answers, and has shown that its epoch is the latest if it must.
+    pub fn is_satisfied(&self, round: &Round) -> bool {
+        let shows = |(epoch, words): &(Epoch, Vec<(NodeId, Word)>)| {
             let version = self.membership.as_ref()?.version();
             let covers = |it: &&Word| it.untold.is_some_and(|untold| untold <= epoch.next());
             let term = words.iter().map(|it| &it.1).find(covers)?.term;
             let agreeing =
                 words.iter().filter(|it| (it.1.term, it.1.membership) == (term, version));
             let has_leader = agreeing.clone().any(|it| covers(&&it.1));
-            (has_leader && self.is_majority(|node| agreeing.clone().any(|it| it.0 == node)))
-                .then_some(())?;
-        }
-        round.awaited.is_empty().then_some((round.generation, round.answers))
+            Some(has_leader && self.is_majority(|node| agreeing.clone().any(|it| it.0 == node)))
+        };
+        round.awaited.iter().all(|it| it.1.is_empty())
+            && round.latest.as_ref().is_none_or(|it| shows(it) == Some(true))
+    }
+
+    /// The generation and the answers of a round that [is satisfied](Self::is_satisfied).
+    pub fn conclude(&self, round: Round) -> Option<(Generation, Vec<Bytes>)> {
+        self.is_satisfied(&round).then_some((round.generation, round.answers))
     }
 }
 
@@ -313,12 +314,14 @@ impl Round {
         self.awaited.iter().map(|it| it.0)
     }
 
-    /// Takes a node's reply, or its refusal. Returns whether the round is over.
+    /// Takes a node's reply, or its refusal. Returns whether no further reply could help.
     pub fn hear(&mut self, from: NodeId, reply: Option<ShareReply>) -> bool {
         let Some(at) = self.awaited.iter().position(|it| it.0 == from) else { return false };
-        let Some(reply) = reply.filter(|it| it.answers.len() == self.awaited[at].1.len()) else {
+        let no_word = || ShareReply { answers: Vec::new(), word: None };
+        let reply = reply.unwrap_or_else(no_word);
+        if reply.answers.len() != self.awaited[at].1.len() {
             return true;
-        };
+        }
         for (place, answer) in self.awaited.swap_remove(at).1.into_iter().zip(reply.answers) {
             self.answers[place] = answer;
         }

@@ -67,6 +67,21 @@ fn a_round_takes_one_share_for_each_node_and_shows_that_its_epoch_is_the_latest(
 }
 
 #[test]
+fn a_round_need_not_wait_for_any_follower_that_has_no_question() {
+    let world = settled(World::new(5, |_| {}), 2);
+    let leader = world.leader(0);
+    for (slow, refusing) in (1..5).map(|it| ((leader + it) % 5, (leader + it % 4 + 1) % 5)) {
+        let (mut round, shares) = deal(&world, leader, (Epoch(1), true), 0).unwrap();
+        assert!(!bearings(&world, leader).is_satisfied(&round));
+        assert!(!round.hear(NodeId(refusing), None));
+        for (node, share) in shares.into_iter().filter(|it| it.0 != NodeId(slow)) {
+            round.hear(node, bearings(&world, node.0).accept(NodeId(leader), share).unwrap()());
+        }
+        assert!(bearings(&world, leader).is_satisfied(&round), "it waits for node {slow}");
+    }
+}
+
+#[test]
 fn a_cluster_whose_format_has_yet_to_rise_has_no_rounds() {
     let world = settled(World::of_format(19, 3, |_| {}), 1);
     assert!((0..3).all(|asker| deal(&world, asker, (Epoch(0), false), 1).is_none()));
