@@ -89,6 +89,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-few-removals-killed-a-full-node](a-few-removals-killed-a-full-node.md) | A few removals killed a full node at every replay |
 | [a-first-load-of-many-merchants-outgrows-the-forecast](a-first-load-of-many-merchants-outgrows-the-forecast.md) | A first load of many merchants outgrew the memory forecast |
 | [a-first-start-that-stopped-bound-the-connector](a-first-start-that-stopped-bound-the-connector.md) | A first start that applied nothing stopped the connector for good |
+| [a-flagged-giant-took-fewer-sightings](a-flagged-giant-took-fewer-sightings.md) | A giant with many flags took a third fewer sightings |
 | [a-forwarded-batch-got-503-for-want-of-room](a-forwarded-batch-got-503-for-want-of-room.md) | A forwarded batch got `503` for want of room |
 | [a-glob-of-keyed-folders-put-day-10-first](a-glob-of-keyed-folders-put-day-10-first.md) | A shell's list of keyed folders put `day=10` before `day=9` |
 | [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
@@ -450,6 +451,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [long-outage-lapses-more-than-is-reserved](long-outage-lapses-more-than-is-reserved.md) | A long outage lapses more sightings than are reserved for |
 | [look-up-of-latest-epoch-is-gone](look-up-of-latest-epoch-is-gone.md) | A look-up that names no epoch gets a final `410` |
 | [look-ups-that-timed-out-keep-input-stalled](look-ups-that-timed-out-keep-input-stalled.md) | A burst of look-ups stops all input, long after the last has timed out |
+| [look-ups-waited-for-a-slow-witness](look-ups-waited-for-a-slow-witness.md) | Look-ups on healthy nodes waited for one slow follower |
 | [lossy-leader-took-its-losses-for-congestion](lossy-leader-took-its-losses-for-congestion.md) | A lossy leader took its own losses for congestion |
 | [lossy-link-stalls-the-cluster](lossy-link-stalls-the-cluster.md) | One link that was lossy, or kept resetting, stalled the cluster |
 | [lossy-minority-on-the-grid-recovers-late](lossy-minority-on-the-grid-recovers-late.md) | On the grid, recovery from a lossy minority of nearly half could take over 30 s |
@@ -682,6 +684,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [test-of-a-backlog-fails-on-slow-disks](test-of-a-backlog-fails-on-slow-disks.md) | The test of look-ups in a backlog fails on slow disks |
 | [test-of-a-kill-in-a-loop-is-flaky](test-of-a-kill-in-a-loop-is-flaky.md) | The test of a kill inside a loop could miss its case, or pass without it |
 | [test-of-a-stall-in-bench-is-flaky](test-of-a-stall-in-bench-is-flaky.md) | The test of how `bench` times a stall could stop the node too late |
+| [test-of-a-tiny-node-is-flaky](test-of-a-tiny-node-is-flaky.md) | The test of a tiny node failed one run in twelve |
 | [test-of-chains-assumes-a-late-first-save](test-of-chains-assumes-a-late-first-save.md) | The test of chains assumes that the first save comes late |
 | [test-of-replacing-nodes-is-flaky](test-of-replacing-nodes-is-flaky.md) | The test of replacing every node gave an election only 3 s |
 | [test-of-stalled-uploads-is-flaky](test-of-stalled-uploads-is-flaky.md) | The test of unfinished uploads failed one run in 33 |
