@@ -1,8 +1,7 @@
 # The rings job at five times the rate
 
 **The rings job.** Rows no longer wait until every worker has sealed its journal, and a new tree asks where its neighbour
-lies. A replica that is behind gains about 15%, and the top gets a quarter less. On heavy seeds the top is still the
-limit.
+lies. A replica that is behind gains about 15%, and the top gets a quarter less. That is not enough for 10M changes a second.
 
 [The job's page](../crates/rings/README.md) has the terms. Every run is of `ordinary` at `--rate 5`. The machine was very
 busy and equal runs differed by a fifth, so we compared counts, shares of one run, and runs side by side.
@@ -90,6 +89,8 @@ last column is from before that. Every check remains that the compiler cannot pr
   changes. A link between strangers whose ends are both open crosses middles wherever the labels lie, and near the
   density at which a giant appears that is half of them. Questions help only the others. The cure is to move the
   smaller of two linked rings to the other's middle, or a top of several threads. Either changes what is stored.
+- **The middles.** With these changes, two replicas of 48 real machines still fell behind on seed 47554. The middles
+  were 65% busy while it was nearly on time, and a late epoch took 1.3 s.
 - **A shard's 3 µs a change.** Much of it is spent waiting for prefetches, and no part is large.
 
 ## Wrong guesses
