@@ -63,7 +63,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [checkpoints](checkpoints.md) | Save the whole state after every 1.5 s of work, in the quiet part of each second. |
 | [checkups](checkups.md) | A minority that fails one small test loses its workers, whatever the load. |
 | [cluster-modules](cluster-modules.md) | Sort the cluster crate by responsibility, and keep three kinds of relay. |
-| [coded-numbers](coded-numbers.md) | Write each field of a column or a journal as distances from a guess, with zstd for the tokens alone, which leaves 12 to 20% fewer bytes for about the same CPU. |
+| [coded-numbers](coded-numbers.md) | Write each field of a column or a journal as distances from a guess, with zstd for the tokens alone, which leaves a sixth fewer bytes for about the same CPU. |
 | [early-elections](early-elections.md) | Followers that measure their leader's gaps replace it in 0.4 s, and nodes tell clients when they may have been cut off. That is a patch, and not yet in the product, since one story fails with it. |
 | [fewer-images](fewer-images.md) | Cut at most every sixth cheap epoch, count a filling history as state and not as changes, and let a late member pack several workers at once. |
 | [finding-damage](finding-damage.md) | Keep a copy of the log's latest write, watch the files' fingerprints, and doubt every fragment at the first sign of damage. |

@@ -1,7 +1,7 @@
 # Coding a checkpoint's numbers
 
 **Durability and recovery.** Write each field of a column or a journal as distances from a guess, with zstd for the
-tokens alone, which leaves 12 to 20% fewer bytes for about the same CPU.
+tokens alone, which leaves a sixth fewer bytes for about the same CPU.
 
 ## Where the bytes went
 
@@ -45,6 +45,10 @@ journal used to be packed on the worker's thread, as the epoch after a cut opene
 | At scale 0.002 on 48 workers, where lists are short | 119 | 117 |
 | `chords`, six epochs | 41 | 36 |
 | `payments`, six epochs | 27.7 | 27.6 |
+
+At scale 0.02, packing six epochs took 0.27 s of CPU where it had taken 0.12, but zstd no longer follows, which had
+taken about as long again. Unpacking took 0.22 s, against 0.12 and about 0.05. So an increment's restore takes a little
+more CPU for its changes.
 
 ## Beside the libraries
 

@@ -26,7 +26,9 @@ be.
 
 - **Input alone makes no increment due before six epochs or 6 s.** The rule for work stands: one is due once the unsaved
   epochs have taken 0.25 s after their closes. So this adds at most that much to a replay, which is a sixtieth of the
-  limit on unsaved work, and nothing where saves follow each other without a break. The limit itself is untouched. Changes of a quarter of the state do not wait: a tiny job's six epochs came to more than its state, and then only full saves were made, and seldom.
+  limit on unsaved work, and nothing where saves follow each other without a break. The limit itself is untouched.
+  Changes of a quarter of the state do not wait: a tiny job's six epochs came to more than its state, and then only full
+  saves were made, and seldom.
 - **New entries of a history count as images' bytes,** as far as they make their map larger than it has been. The
   ledger's figure for the state then follows at once, and so do the disks' forecasts.
 - **An increment's images begin a chunk of their own,** unless its changes are under 64 KiB. The leader can then see how
@@ -38,7 +40,40 @@ be.
 
 ## What each gains
 
-GAINS
+These are single runs of `scripts/scorecard.py --shapes ordinary --no-counts`, in `quick` builds on four cores of a very
+busy machine. Every answer was right. The first table is of seed 769681 at `--scale 0.04`.
+
+| Bytes sent for a change | |
+|---|--:|
+| Before | 484 |
+| With [coded numbers](coded-numbers.md), which take a sixth off every save, and six epochs between cuts | 396 |
+| With history counted as state, and images apart | 258 |
+
+The images still rose in that last run, and we had not foreseen why. **A map's first segments are half as large again as
+its mean,** so the first images after a load looked like growth. The load's full save now counts as a turn without any.
+The second table has that too, and is at `--scale 0.015 --cores 1`, where the machine could keep up.
+
+| Seed | Before | Without that last change | After |
+|---|--:|--:|--:|
+| 769681, the worst of release 0.6 | 400 | 229 | **174** |
+| 541013, among the worst of seven fresh ones by its changes | 418 | | **182** |
+| 405230, fresh | 276 | | 115 |
+| 383561, fresh | 264 | | 100 |
+| 769681 at scale 0.006, for 400 epochs | 600 | | **235** |
+
+**So the aim of 200 is met over the scorecard's 36 epochs, and missed over 400,** in which the chain reaches its target
+and needs its images. We did not run the scorecard at its full size. The nodes' CPU for a change was 3 to 23% lower, but
+the later builds had other changes too.
+
+With fewer images a chain grows further. After 36 epochs it was 335 MB against 451, and four nodes that were all killed
+took 4.6 and 5.3 s to announce again, against 4.1 and 6.1. **From about epoch 150 of the long run it was 10 to 19%
+longer than before,** though within its target.
+
+A run on 128 real machines had all but the last change, with two replicas of 48. It saved 108 bytes for a change, sealed
+each increment 2 to 3 s after its epoch at the usual rate, and made no full save under load. At five times the rate one
+save still took 19 s, because the saving replica was moved six epochs into the peak. The job fell behind there too, so
+that run does not show that saving keeps up with such a peak. The several workers at once, and the delegates' blobs,
+were not timed alone.
 
 ## What failed
 
