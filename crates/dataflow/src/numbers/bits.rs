@@ -2,6 +2,8 @@
 //!
 //! Nothing here can wrap, and the checks for that would be a third of the work.
 
+use std::io;
+
 /// A wider number could lie in nine bytes, so it goes in two halves.
 const WIDEST_AT_ONCE: u32 = 56;
 
@@ -83,4 +85,12 @@ impl<'a> BitReader<'a> {
 #[cold]
 fn last_word(bytes: &[u8], at: usize) -> u64 {
     bytes.iter().skip(at).rfold(0, |word, &byte| word << 8 | u64::from(byte))
+}
+
+pub(crate) fn take<'a>(bytes: &mut &'a [u8], count: usize) -> io::Result<&'a [u8]> {
+    bytes.split_off(..count).ok_or_else(malformed)
+}
+
+pub(crate) fn malformed() -> io::Error {
+    io::Error::other("is malformed")
 }

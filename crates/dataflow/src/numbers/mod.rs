@@ -24,6 +24,7 @@ use std::iter::{repeat_n, zip};
 use tidewater_progress::varint;
 
 use self::bits::{BitReader, BitWriter};
+pub(crate) use self::bits::{malformed, take};
 
 /// The first stored format whose checkpoints may have such lists.
 pub const SINCE_FORMAT: u32 = 20;
@@ -198,12 +199,4 @@ fn read_tokens(
         *number = last;
     }
     bits.has_ended().then_some(numbers).ok_or_else(malformed)
-}
-
-pub(crate) fn take<'a>(bytes: &mut &'a [u8], count: usize) -> io::Result<&'a [u8]> {
-    bytes.split_off(..count).ok_or_else(malformed)
-}
-
-pub(crate) fn malformed() -> io::Error {
-    io::Error::other("is malformed")
 }

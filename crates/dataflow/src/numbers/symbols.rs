@@ -13,7 +13,7 @@ use tidewater_progress::varint;
 use zstd::bulk::{Compressor, Decompressor};
 use zstd::zstd_safe::CParameter;
 
-use super::{malformed, take};
+use super::bits::{malformed, take};
 
 const AS_THEY_ARE: u8 = 0;
 const ALL_ALIKE: u8 = 1;
