@@ -197,6 +197,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |
 | [second-level](second-level.md) | More middles, a second level of them, and giants that keep their aliases leave the busiest thread above the shards a third to a half of its work on most `ordinary` seeds. Seed 1 gains little, and the price is three narrow hops. |
 | [segments](segments.md) | Solve a small graph of connected groups, so that an epoch's cost follows its changes. It replaced the ranked trees, though ordinary days are slower. |
+| [shards-at-the-peak](shards-at-the-peak.md) | Rows no longer wait until every worker has sealed its journal, and a new tree asks where its neighbour lies. A replica that is behind gains about 15%, and the top gets a quarter less. On heavy seeds the top is still the limit. |
 | [shipping-ghosts](shipping-ghosts.md) | Ghosts were built as a new crate and swapped in whole. Shards are cheap, but the top's one thread could not keep up, so a few middle forests now take most of its work. |
 | [stages-around-the-rings](stages-around-the-rings.md) | Changes go straight to the rings, and an optional stage corrects the sums of the pairs that are sighted or may not connect. |
 | [stages-on-ghosts](stages-on-ghosts.md) | The stages read only the accounts whose ring has changed, and look for the rest of a ring when an alert needs it. A load now reserves for its close, and a high cost for each byte holds only for the input that showed it. |

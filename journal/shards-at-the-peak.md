@@ -1,11 +1,11 @@
 # The rings job at five times the rate
 
-**The rings job.** Rows no longer wait until every worker has sealed its journal, and a new tree asks where its neighbour
-lies. A replica that is behind gains about 15%, and the top gets a quarter less. On heavy seeds the top is still the
-limit.
+**The rings job.** Rows no longer wait until every worker has sealed its journal, and a new tree asks where its
+neighbour lies. A replica that is behind gains about 15%, and the top gets a quarter less. On heavy seeds the top is
+still the limit.
 
-[The job's page](../crates/rings/README.md) has the terms. Every run is of `ordinary` at `--rate 5`. The machine was very
-busy and equal runs differed by a fifth, so we compared counts, shares of one run, and runs side by side.
+[The job's page](../crates/rings/README.md) has the terms. Every run is of `ordinary` at `--rate 5`. The machine was
+very busy and equal runs differed by a fifth, so we compared counts, shares of one run, and runs side by side.
 
 ## The problem
 
@@ -68,9 +68,10 @@ bytes for each account that has left its slot.
 |--:|--:|--:|--:|
 | 14,160 | 14,980 | 15,460 | 14,920 |
 
-Nearly half of the first step was the list of changed slots, which [had been made smaller](bugs/a-few-removals-killed-a-full-node.md).
-Wide labels hardly show. A third of the checks' cost was in the index of accounts, whose arithmetic now needs none. The
-last column is from before that. Every check remains that the compiler cannot prove needless.
+Nearly half of the first step was the list of changed slots, which
+[had been made smaller](bugs/a-few-removals-killed-a-full-node.md). Wide labels hardly show. A third of the checks' cost
+was in the index of accounts, whose arithmetic now needs none. The last column is from before that. Every check remains
+that the compiler cannot prove needless.
 
 ## What we dropped
 

@@ -47,5 +47,5 @@ random for each epoch, the old one was 4 Â± 3% slower at the usual rate, and 2 Â
 In the model, the longest queue on a full link of 3 MB/s rose from 162 to 190 ms, and from 177 to 226 with 127
 connections on 12 MB/s. Those come from the first second, before the link is known to be full.
 
-A link may become thin after it has shown a high rate. So we shaped the loopback of five loaded nodes to 100 Mbit/s for 15
-s. In two runs each of the old build and the new, there was no election, no new generation and no lost connection.
+A link may become thin after it has shown a high rate. So we shaped the loopback of five loaded nodes to 100 Mbit/s for
+15 s. In two runs each of the old build and the new, there was no election, no new generation and no lost connection.
