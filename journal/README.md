@@ -195,6 +195,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [rings-state](rings-state.md) | Pack the state, page the hubs, and fetch for many messages at once. |
 | [rings-tail](rings-tail.md) | Dissolve a ring in three hops, send a loss straight to one piece, and hurry deep losses after the close. |
 | [rings-waiting](rings-waiting.md) | Run free, work before the close, and wait twice. |
+| [rounds-of-look-ups](rounds-of-look-ups.md) | Each node gets one message for a round of a look-up's questions, no control thread is on their way, and look-ups that arrive together share their rounds. That takes a third of the CPU at 200 a second, which misses the aim, and a sixth at saturation, which meets it. |
 | [second-level](second-level.md) | More middles, a second level of them, and giants that keep their aliases leave the busiest thread above the shards a third to a half of its work on most `ordinary` seeds. Seed 1 gains little, and the price is three narrow hops. |
 | [segments](segments.md) | Solve a small graph of connected groups, so that an epoch's cost follows its changes. It replaced the ranked trees, though ordinary days are slower. |
 | [shards-at-the-peak](shards-at-the-peak.md) | Rows no longer wait until every worker has sealed its journal, and a new tree asks where its neighbour lies. A replica that is behind gains about 15%, and the top gets a quarter less. On heavy seeds the top is still the limit. |
@@ -202,6 +203,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [stages-around-the-rings](stages-around-the-rings.md) | Changes go straight to the rings, and an optional stage corrects the sums of the pairs that are sighted or may not connect. |
 | [stages-on-ghosts](stages-on-ghosts.md) | The stages read only the accounts whose ring has changed, and look for the rest of a ring when an alert needs it. A load now reserves for its close, and a high cost for each byte holds only for the input that showed it. |
 | [wide-labels](wide-labels.md) | A label that does not fit in 32 bits is stored apart, so format 19 opens as it is, and nothing wraps. |
+| [winning-back-large-reads](winning-back-large-reads.md) | One scan serves many pages of members, and an export reads each page of texts once for many ids. Both are quicker than in 0.5 again. The list of the largest rings has halved, and is still slower. |
 | [working-ahead](working-ahead.md) | The stages guess what only the close can tell, and put it right afterwards. |
 
 ## Clients and operators
