@@ -20,17 +20,32 @@ impl Default for Stride {
 }
 
 impl Stride {
-    /// One whose steps take about so many `bytes`.
+    /// One whose steps take about so many `bytes`, if that is more than usual.
     pub fn of(bytes: usize) -> Self {
         Self { bytes, longest: None }
     }
 
     pub fn ids(&self) -> usize {
-        self.bytes / (ID_OVERHEAD_BYTES + self.longest.unwrap_or(LONGEST_ID))
+        let fitting = |bytes, length| bytes / (ID_OVERHEAD_BYTES + length);
+        let longest = self.longest.unwrap_or(LONGEST_ID);
+        // Later ids may be far longer, and a large step must not take many times its bytes then.
+        fitting(STEP_BYTES, longest).max(fitting(self.bytes, longest.max(LONGEST_ID / 2)))
     }
 
     /// Notes the length of a step's longest text, if the step had any ids.
     pub fn note(&mut self, longest: Option<usize>) {
         self.longest = self.longest.max(longest);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_large_step_takes_under_twice_its_bytes_when_the_longest_ids_follow_short_ones() {
+        let mut stride = Stride::of(16 << 20);
+        stride.note(Some(1));
+        assert!((16 << 20..32 << 20).contains(&(stride.ids() * (ID_OVERHEAD_BYTES + LONGEST_ID))));
     }
 }
