@@ -20,7 +20,7 @@ impl Default for Stride {
 }
 
 impl Stride {
-    /// One whose steps take about so many `bytes`, if that is more than usual.
+    /// One whose steps take up to so many `bytes`, if that is more than usual.
     pub fn of(bytes: usize) -> Self {
         Self { bytes, longest: None }
     }
@@ -28,8 +28,8 @@ impl Stride {
     pub fn ids(&self) -> usize {
         let fitting = |bytes, length| bytes / (ID_OVERHEAD_BYTES + length);
         let longest = self.longest.unwrap_or(LONGEST_ID);
-        // Later ids may be far longer, and a large step must not take many times its bytes then.
-        fitting(STEP_BYTES, longest).max(fitting(self.bytes, longest.max(LONGEST_ID / 2)))
+        // Later ids may be far longer, and a large step must fit its bytes even then.
+        fitting(STEP_BYTES, longest).max(fitting(self.bytes, LONGEST_ID))
     }
 
     /// Notes the length of a step's longest text, if the step had any ids.
@@ -43,9 +43,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_large_step_takes_under_twice_its_bytes_when_the_longest_ids_follow_short_ones() {
+    fn a_large_step_keeps_to_its_bytes_when_the_longest_ids_follow_short_ones() {
         let mut stride = Stride::of(16 << 20);
         stride.note(Some(1));
-        assert!((16 << 20..32 << 20).contains(&(stride.ids() * (ID_OVERHEAD_BYTES + LONGEST_ID))));
+        assert!((15 << 20..=16 << 20).contains(&(stride.ids() * (ID_OVERHEAD_BYTES + LONGEST_ID))));
     }
 }
