@@ -203,7 +203,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [stages-around-the-rings](stages-around-the-rings.md) | Changes go straight to the rings, and an optional stage corrects the sums of the pairs that are sighted or may not connect. |
 | [stages-on-ghosts](stages-on-ghosts.md) | The stages read only the accounts whose ring has changed, and look for the rest of a ring when an alert needs it. A load now reserves for its close, and a high cost for each byte holds only for the input that showed it. |
 | [wide-labels](wide-labels.md) | A label that does not fit in 32 bits is stored apart, so format 19 opens as it is, and nothing wraps. |
-| [winning-back-large-reads](winning-back-large-reads.md) | One scan serves many pages of members, and an export reads each page of texts once for many ids. Both are quicker than in 0.5 again. The list of the largest rings has halved, and is still slower. |
+| [winning-back-large-reads](winning-back-large-reads.md) | One scan serves many pages of members, and an export reads each page of texts once for many ids. Members are quicker than in 0.5 again. An export and the largest rings have more than halved, and still take more CPU. |
 | [working-ahead](working-ahead.md) | The stages guess what only the close can tell, and put it right afterwards. |
 
 ## Clients and operators

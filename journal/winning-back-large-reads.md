@@ -1,7 +1,7 @@
 # Winning back the large reads
 
-**The rings job.** One scan serves many pages of members, and an export reads each page of texts once for many ids. Both
-are quicker than in 0.5 again. The list of the largest rings has halved, and is still slower.
+**The rings job.** One scan serves many pages of members, and an export reads each page of texts once for many ids.
+Members are quicker than in 0.5 again. An export and the largest rings have more than halved, and still take more CPU.
 
 ## The causes
 
@@ -55,6 +55,20 @@ The same runs timed some awkward shapes, with `scripts/scorecard.py --shapes SHA
 | `join` | 53 / 56; 57 / 63; 51 / 55 | 50 / 53; 52 / 56; 47 / 53 |
 | `path-storm` | | 50 / 58; 57 / 59; 52 / 58 |
 | `deep-tree` | | 45 / 61, in one run |
+
+## A later bound
+
+Those steps [could take four times their bytes](bugs/exports-overshot-their-steps.md), so they now have under a third as
+many ids of this length. **The table above is from before that.** These are one run each, on the four busy cores.
+
+| Steps sized for | An export, ms | Its CPU | Eight exports of the longest ids add |
+|---|--:|--:|--:|
+| The longest id so far | 4,300 to 5,100 | 10,600 | 812 MiB |
+| Half of the greatest length | 3,800 | 12,400 | 576 MiB |
+| The greatest length, which we chose | 6,000, beside another test | 15,400 | 470 MiB |
+| Release 0.5 | 4,800 | 8,100 | |
+
+Workers that cut their answers at a number of bytes would allow the large steps again.
 
 ## What stands in the way
 

@@ -254,6 +254,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [evidence-left-out-the-keys-of-a-link](evidence-left-out-the-keys-of-a-link.md) | Evidence showed a keyed link with nothing that holds it |
 | [export-of-a-forgotten-epoch-broke-off](export-of-a-forgotten-epoch-broke-off.md) | An export of a forgotten epoch broke off |
 | [exports-of-long-ids-got-input-refused](exports-of-long-ids-got-input-refused.md) | Exports of long text ids got input refused |
+| [exports-overshot-their-steps](exports-overshot-their-steps.md) | Exports overshot their steps when long ids followed short ones |
 | [failure-after-a-load-in-several-epochs](failure-after-a-load-in-several-epochs.md) | A load in several epochs is repeated by a much later failure |
 | [fault-makes-a-checkpoint-wait-for-a-close-again](fault-makes-a-checkpoint-wait-for-a-close-again.md) | On full disks, a fault makes the checkpoint wait for a close all over again |
 | [fetched-false-entries-leave-no-leader](fetched-false-entries-leave-no-leader.md) | False entries that were fetched left no leader |
