@@ -601,3 +601,147 @@ We had planned to run 3 × 31 too, and left it out, since it has fewer cores sti
 
 Do the cheaper job, the smaller checkpoints and the wider windows hold five times the rate with default settings? What
 do the usual rate, bursts and the loss of 16 machines give? The aims are set at that size.
+
+**No, and all four aims are missed.** This is a release build of `bb1256f3` with default settings. The runs were on the
+same 128 machines, which lost less time to their hosts than those of [the first run](#five-times-the-rate): 3% against
+13% for the median one. So that run and this differ by more than the code. Seed 12695 was drawn for these runs. All 162
+digests were right.
+
+| Load | Seed | Epochs | p50 / p99 / worst, ms | Aim | Load, s | What happened |
+|---|--:|--:|--:|--:|--:|---|
+| Five times the rate | 97127 | 10 | 2,339 / 5,082 / 5,082 | 300 | 40 | 1.5 s an epoch, where it had taken 1.9. We stopped it. |
+| | 12695 | 4 | 1,539 / 2,999 / 2,999 | 300 | 57 | 1.8 s an epoch. We stopped it. |
+| The usual rate | 12695 | 100 | 150 / **200** / 206 | 100 | 55 | |
+| Bursts | 97127 | 20 | 294 / **376** / 376 | 200 | 37 | 9 were over 300 |
+| 16 machines frozen, after epoch 104 of the third run | 12695 | 24 | | 5 s | | No announcement for **10.3 s.** 6.4 s behind at the end. |
+
+### Five times the rate, again
+
+This is seed 97127.
+
+| What | Took | Limit | How the limit is counted |
+|---|--:|--:|---|
+| 10 epochs: p50 / p99 / worst, ms (10 over 300) | 2,339 / 5,082 / 5,082 | 20 | 15 hops of 1 ms, 2 syncs of 1 ms, and 3% of 11.1M changes at 0.9 µs on a replica's 92 cores |
+| The load, s | 40.1 | 1.2 | The longer of 274M rows at 0.4 µs on those cores, and 34 bytes a row for the log and for each replica, at the 348 MB/s seen on a link |
+
+The traced epochs, with their ms: 2 (684.7), 5 (2405.2), 8 (3062.3).
+
+| Critical path, mean ms | in all | computing | descheduled | queued | resting | in flight | syncing |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| store | 69.4 | 6.9 | 0.6 | 42.8 | 0.5 | 16.0 | 2.7 |
+| close | 7.3 | 1.9 | 0.6 | 0.1 | 2.9 | 0.9 | 1.0 |
+| compute | 1906.5 | 928.4 | 721.4 | 73.1 | 37.3 | 146.3 | 0.0 |
+| announce | 67.6 | 3.5 | 3.9 | 17.1 | 2.1 | 28.3 | 12.7 |
+| in all | 2050.7 | 940.6 | 726.5 | 133.1 | 42.8 | 191.4 | 16.4 |
+
+Messages on the path (mean): 84.
+
+| Phase, median ms | 50% | 90% | all | computing | sending | disk | for a core | for a message | for others | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| fed | 85.1 | 129.2 | 158.2 | 64% | 2% | 9% | 12% | 12% | 2% | work 1, waiting 2 |
+| iteration 0 | 183.8 | 333.7 | 455.9 | 62% | 2% | 5% | 18% | 13% | 0% | work 3 |
+| iteration 1 | 1696.6 | 1788.5 | 1815.5 | 56% | 3% | 11% | 11% | 18% | 2% | work 2 |
+| iteration 2 | 2298.9 | 2300.7 | 2303.0 | 53% | 2% | 12% | 14% | 17% | 2% | stolen 1, waiting 2 |
+| iteration 7 | 2320.3 | 2321.0 | 2323.5 | 28% | 3% | 19% | 14% | 29% | 7% | stolen 1, disk 1, waiting 1 |
+| complete | 2331.7 | 2332.4 | 2336.0 | 16% | 3% | 24% | 10% | 33% | 13% | work 1, crowded 1, waiting 1 |
+| announced | 2345.6 | 2350.9 | 2405.2 | 52% | 1% | 19% | 12% | 13% | 1% | work 2, crowded 1 |
+
+| Phase, s | Machines | 50% | 90% | all | computing | sending | disk | stolen | idle | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Load: stored and closed | 128 | 15.0 | 15.2 | 15.2 | 20% | 27% | 11% | 7% | 35% | Node 117: waiting for others |
+| Load: computed | 92 | 34.4 | 35.2 | 35.4 | 38% | 20% | 0% | 3% | 38% | Node 98: waiting for others |
+| Load: saved and announced | 128 | 40.1 | 40.3 | 40.4 | 10% | 20% | 9% | 6% | 56% | Node 107: more work, 7.6 times the median's CPU |
+
+Epochs 3 to 10, on all machines:
+
+| µs of CPU a change | In all | `pool` | not the node's | `peers` | `control` | `disk` | `flush` |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| By thread | 38.2 | 15.8 | 14.2 | 2.4 | 2.1 | 1.8 | 0.9 |
+
+| Sent for | the job | input | checkpoints | control |
+|---|--:|--:|--:|--:|
+| Bytes a change | 176 | 189 | 46 | 2 |
+| Messages a machine a second | 1,646 | 214 | 30 | 578 |
+
+| Machines, ranked in each column | computing | sending | disk | stolen | idle |
+|--:|--:|--:|--:|--:|--:|
+| 10% | 3% | 14% | 5% | 1% | 18% |
+| 50% | 31% | 26% | 6% | 3% | 34% |
+| 90% | 39% | 30% | 11% | 15% | 70% |
+| 100% | 49% | 33% | 17% | 50% | 78% |
+
+### The usual rate, and the loss of 16
+
+The 16 were drawn at random, without the leader. The replicas lost 2, 6, 2 and 1 members.
+
+| What | Took | Limit | How the limit is counted |
+|---|--:|--:|---|
+| 101 epochs: p50 / p99 / worst, ms (0 over 300) | 151 / 206 / 228 | 18 | 15 hops of 1 ms, 2 syncs of 1 ms, and 3% of 1.9M changes at 0.9 µs on a replica's 92 cores |
+| The load, s | 55.0 | 1.6 | The longer of 379M rows at 0.4 µs on those cores, and 34 bytes a row for the log and for each replica, at the 395 MB/s seen on a link |
+| The stall after freezing 16, s | 10.6 | 0.7 | Fetching a checkpoint of 32.7 GB over 112 such links |
+
+The traced epochs, with their ms: 30 (132.2), 50 (151.1), 70 (153.6), 85 (199.7), 87 (157.1), 90 (163.0), 98 (200.2).
+
+| Critical path, mean ms | in all | computing | descheduled | queued | resting | in flight | syncing |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| store | 15.4 | 1.8 | 0.8 | 4.7 | 1.6 | 5.4 | 1.1 |
+| close | 2.6 | 0.7 | 0.0 | 0.4 | 0.0 | 1.5 | 0.0 |
+| compute | 132.8 | 42.1 | 19.6 | 10.4 | 12.3 | 48.4 | 0.0 |
+| announce | 14.4 | 1.5 | 0.1 | 2.3 | 0.1 | 8.4 | 2.0 |
+| in all | 165.2 | 46.1 | 20.5 | 17.8 | 13.9 | 63.7 | 3.2 |
+
+Messages on the path (mean): 45.
+
+| Phase, median ms | 50% | 90% | all | computing | sending | disk | for a core | for a message | for others | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| fed | 22.0 | 23.8 | 26.8 | 47% | 2% | 14% | 8% | 27% | 1% | stolen 2, work 5 |
+| iteration 0 | 27.9 | 40.0 | 51.7 | 89% | 0% | 0% | 9% | 2% | 0% | stolen 1, work 6 |
+| iteration 2 | 108.3 | 119.7 | 121.7 | 44% | 3% | 5% | 14% | 27% | 8% | work 1, waiting 6 |
+| iteration 7 | 141.5 | 141.9 | 142.0 | 27% | 3% | 9% | 10% | 36% | 16% | disk 1, crowded 3, waiting 3 |
+| complete | 148.2 | 148.5 | 148.7 | 9% | 0% | 9% | 3% | 29% | 49% | stolen 1, disk 3, waiting 3 |
+| announced | 158.4 | 163.9 | 173.0 | 40% | 1% | 17% | 7% | 22% | 13% | stolen 6, work 1 |
+
+| Phase, s | Machines | 50% | 90% | all | computing | sending | disk | stolen | idle | why the last was last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| Load: stored and closed | 128 | 15.7 | 15.9 | 16.0 | 22% | 28% | 9% | 6% | 35% | Node 7: waiting for others |
+| Load: computed | 92 | 51.3 | 53.4 | 53.7 | 32% | 26% | 1% | 3% | 38% | Node 14: waiting for others |
+| Load: saved and announced | 128 | 55.0 | 55.2 | 55.3 | 13% | 15% | 6% | 4% | 61% | Node 4: waiting for others |
+| Recovery: in a new generation | 92 | 2.8 | 3.1 | 3.3 | 7% | 12% | 5% | 2% | 74% | Node 126: waiting for others |
+| Recovery: state fetched | 92 | 9.7 | 10.0 | 10.2 | 9% | 11% | 4% | 2% | 74% | Node 78: waiting for others |
+| Recovery: announced | 112 | 10.6 | 10.8 | 10.8 | 8% | 11% | 4% | 3% | 74% | Node 87: more work, 22.9 times the median's CPU |
+
+Epochs 21 to 101, on all machines:
+
+| µs of CPU a change | In all | not the node's | `pool` | `peers` | `control` | `disk` | `flush` | `state` | `background` |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| By thread | 95.8 | 39.1 | 32.3 | 7.4 | 5.8 | 4.8 | 2.4 | 1.8 | 1.0 |
+
+| Sent for | the job | input | checkpoints | control |
+|---|--:|--:|--:|--:|
+| Bytes a change | 384 | 181 | 407 | 6 |
+| Messages a machine a second | 1,206 | 89 | 95 | 398 |
+
+| Machines, ranked in each column | computing | sending | disk | stolen | idle |
+|--:|--:|--:|--:|--:|--:|
+| 10% | 2% | 11% | 5% | 0% | 44% |
+| 50% | 17% | 19% | 6% | 2% | 55% |
+| 90% | 25% | 22% | 7% | 10% | 76% |
+| 100% | 28% | 26% | 8% | 41% | 83% |
+
+### What stands in the way of the peak
+
+1. **A replica has too few cores for the shards.** The median shard still takes about 300 ms of CPU to apply an epoch,
+   and about 200 to open it and to seal the last. The slowest takes 500 to apply. A step's wall time is 1.7 times its
+   CPU.
+2. **More members do not cure that.** [With 48](#fewer-larger-replicas) the middles are the limit, and the usual rate is
+   slower. More middles need a stored setting.
+3. **Members are idle for a third of the time even so.** An epoch that starts late overlaps little with the one before,
+   and each of its phases waits for the slowest shard.
+4. **A member that takes input is nearly full.** It sends 60 MB/s, and has half a core idle where the others have 1.2.
+5. **At the usual rate, an epoch is 45 messages in a row,** and applying ends 100 ms after the input does. A burst's
+   input ends after 85 ms, and applying takes 160 more.
+6. **After the loss of 16, the replay takes longest.** The replica that saves had a new generation after 2.8 s, and its
+   state after 4. It then repeated nine epochs at 0.7 s each. The other three had not computed anything 24 s later, so
+   one replica both served and saved, and gained 3 s in that time.
+
+We did not run long enough at five times the rate to see whether saves now keep up with it.
