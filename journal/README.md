@@ -148,6 +148,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [slow-clients](slow-clients.md) | When connections or buffers run out, evict a client that keeps the node waiting, but never from the older half. |
 | [slow-machines](slow-machines.md) | Move each role that an epoch waits for away from a machine that is short of CPU. |
 | [the-memory-guard](the-memory-guard.md) | At 95% of its budget a node takes no step and restores no chunk. If the process then stops shrinking, the cluster does without that node, or else halts the job. |
+| [the-scorecard-after-0.6](the-scorecard-after-0.6.md) | A change takes a sixth to a third less CPU than in 0.6, and checkpoints send a third to a half as many bytes. Latency and memory are about the same. |
 | [threads](threads.md) | Threads that pass messages on ask for short time slices. |
 | [transport](transport.md) | One connection for each pair, with four lanes, given up after two seconds of silence. |
 | [unknown-parameters](unknown-parameters.md) | Check every query against the API's description, so that a misspelt parameter is never ignored. |
