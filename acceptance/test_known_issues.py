@@ -7,6 +7,7 @@ from pathlib import Path
 import pytest
 from backup_sites import Site, result_of
 from broker import Topic
+from cluster import eventually
 from connector import Tally
 from loader import Loader
 from test_kafka_keyed import after_a_snapshot, after_writing, event, link
@@ -77,6 +78,19 @@ def test_known_bug_a_snapshot_of_one_row_may_keep_the_rows_that_it_lacks(sites: 
     # Another table has the row that is marked as the last.
     after_writing(topic, tally, event("r", 10, 2, link(2), snapshot="first"))
     check(set(after_writing(topic, tally, event("c", 20, 3, link(3)))), right={2, 3}, known={1, 2, 3})
+
+
+def test_known_bug_a_snapshot_that_shows_no_sign_of_a_standby_leaves_older_rows(sites: Sites, topic: Topic) -> None:
+    def read_at(time: int, keyed: tuple[bytes, bytes]) -> tuple[bytes, bytes]:
+        return json.dumps(json.loads(keyed[0]) | {"ts_ms": time}).encode(), keyed[1]
+
+    tally, update = Tally(site := sites(nodes=1)), event("u", 20, 1, link(2))
+    topic.connect(site, "--debezium-set-up")
+    after_writing(topic, tally, read_at(20, update))
+    topic.write([read_at(50, event("r", 10, 1, link(1), snapshot="true", ts_ms=50)), read_at(60, update)], partition=0)
+    topic.write([read_at(70, event("c", 70, 3, link(3)))], partition=0)
+    eventually(lambda: tally.count() and 3 in sums(site))
+    check(set(sums(site)), right={2, 3}, known={1, 3})
 
 
 def test_known_bug_a_snapshot_removes_a_row_whose_commit_waits_for_a_standby(sites: Sites, topic: Topic) -> None:

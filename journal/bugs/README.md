@@ -134,6 +134,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-start-synced-its-files-one-by-one](a-start-synced-its-files-one-by-one.md) | A start synced its files one by one |
 | [a-stray-file-ended-the-archive](a-stray-file-ended-the-archive.md) | A stray file in the store passed for a later history |
 | [a-surplus-replica-waited-for-a-broken-one](a-surplus-replica-waited-for-a-broken-one.md) | A crash soon after `set-replicas 1` held up `remove-node` for five minutes |
+| [a-tables-last-row-could-not-be-read](a-tables-last-row-could-not-be-read.md) | The last row of a history's table could not be read |
 | [a-tight-disk-kept-text-ids-in-memory](a-tight-disk-kept-text-ids-in-memory.md) | On a tight disk, a restore kept all text ids in memory |
 | [a-trimmed-log-passed-for-damaged](a-trimmed-log-passed-for-damaged.md) | A log that had just been trimmed passed for damaged |
 | [a-wiped-node-beside-full-disks-was-never-rebuilt](a-wiped-node-beside-full-disks-was-never-rebuilt.md) | A replaced disk on a full cluster was never rebuilt |
