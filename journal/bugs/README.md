@@ -12,6 +12,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | Entry | In short |
 |---|---|
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
+| [a-new-clusters-first-batch-claimed-no-producer](a-new-clusters-first-batch-claimed-no-producer.md) | A new cluster's first batch can claim no producer |
 | [a-recovery-refuses-rows-that-need-a-price](a-recovery-refuses-rows-that-need-a-price.md) | A recovery refuses the rows that need a price |
 | [an-emptied-cluster-stays-nearly-full](an-emptied-cluster-stays-nearly-full.md) | An emptied cluster stays nearly full |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
