@@ -701,6 +701,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [the-console-hid-flags-and-causes](the-console-hid-flags-and-causes.md) | The console hid flags, and the causes of alerts |
 | [the-first-rule-for-repeats-had-four-faults](the-first-rule-for-repeats-had-four-faults.md) | The first rule for repeats had four faults |
 | [the-leader-drowned-in-copies-of-its-log](the-leader-drowned-in-copies-of-its-log.md) | The leader drowned in copies of its log |
+| [the-models-never-met-a-releases-sizes](the-models-never-met-a-releases-sizes.md) | The models never checked the sizes of a release |
 | [the-programs-pages-counted-as-state](the-programs-pages-counted-as-state.md) | The program's own pages counted as the job's state |
 | [the-readmes-first-commands-failed](the-readmes-first-commands-failed.md) | The README's first commands failed |
 | [the-write-token-owned-no-producers](the-write-token-owned-no-producers.md) | `write.token` owned no producers |

@@ -1,6 +1,7 @@
 //! Runs the Rust tests with `cargo-nextest`, which runs those of all test programs side by side.
 
 use std::path::PathBuf;
+use std::process::Command;
 
 use crate::command::{Outcome, PLANTED_BUGS, cargo, command, cores, output, run};
 use crate::programs::target_dir;
@@ -16,25 +17,32 @@ const SLOW: &str = "package(tidewater-sim) or binary(/^(algorithm|builds|operati
 
 /// These take every core that they can get, so they give way to all other steps.
 pub fn core_tests() -> Outcome {
-    run_tests(CORE, 19, cores())
+    run(&mut tests(CORE, 19, cores())?)
 }
 
 /// Many of these run a cluster of several processes each.
 pub fn other_tests() -> Outcome {
-    run_tests(&format!("not {CORE}"), 0, (cores() / 4).max(2))
+    run(&mut tests(&format!("not {CORE}"), 0, (cores() / 4).max(2))?)
+}
+
+/// The main job against its models once more, with the sizes of a release in place of tiny ones.
+pub fn released_sizes() -> Outcome {
+    let mut tests = tests("package(/^tidewater-(rings|fraud)$/)", 19, (cores() / 8).max(2))?;
+    run(tests.env("TIDEWATER_RELEASED_SIZES", "1"))
 }
 
 /// All but the slow ones.
 pub fn quick_tests() -> Outcome {
-    run_tests(&format!("not ({SLOW})"), 0, cores())
+    run(&mut tests(&format!("not ({SLOW})"), 0, cores())?)
 }
 
-fn run_tests(filter: &str, niceness: u8, at_once: usize) -> Outcome {
-    run(command("nice", &["-n", &niceness.to_string()])
-        .arg(install()?)
+fn tests(filter: &str, niceness: u8, at_once: usize) -> Outcome<Command> {
+    let mut nice = command("nice", &["-n", &niceness.to_string()]);
+    nice.arg(install()?)
         .args(["nextest", "run", "--workspace", PLANTED_BUGS, "--cargo-quiet", "--no-fail-fast"])
         .args(["--retries=0", "--status-level=fail", "--final-status-level=slow"])
-        .args(["--filterset", filter, "--test-threads", &at_once.to_string()]))
+        .args(["--filterset", filter, "--test-threads", &at_once.to_string()]);
+    Ok(nice)
 }
 
 /// The one on the `PATH`, or else one that is built under `target/`.

@@ -29,6 +29,7 @@ const STAGES: [&[Step]; 3] = [
     &[
         ("core-tests", crate::nextest::core_tests),
         ("tests", crate::nextest::other_tests),
+        ("released-sizes", crate::nextest::released_sizes),
         ("doctests", doctests),
         ("prometheus", crate::prometheus::check),
         ("acceptance", acceptance),

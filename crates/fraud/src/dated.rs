@@ -11,15 +11,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 use tidewater::{
     AsOf, Cold, ColdStorage, Epoch, Locked, Record, Retention, Router, Scope, SegmentSet, State,
-    WorkerId,
+    Tuning, WorkerId,
 };
 
 /// Entries to a page of the log. Tests take few, so that they have many pages.
-const PAGE: usize = if cfg!(debug_assertions) { 16 } else { 1024 };
+const PAGE: Tuning<usize> = Tuning::new(1024, 16);
 /// About what a page takes besides its entries.
 const PAGE_BYTES: usize = 96;
 /// A scan's answer ends once it has so many rows.
-const ROWS_AT_A_TIME: usize = if cfg!(debug_assertions) { 8 } else { 1 << 16 };
+const ROWS_AT_A_TIME: Tuning<usize> = Tuning::new(1 << 16, 8);
 
 /// What a table's keys must be.
 pub trait Key: Record + Hash + Eq + Sync {}
@@ -168,12 +168,12 @@ impl<K: Key, V: Record + PartialEq> Dated<K, V> {
     pub fn rows_from(&self, epoch: Epoch, first: u32) -> Option<Scanned<K, V>> {
         let (mut rows, mut parts) = (foldhash::HashMap::default(), first as usize..first as usize);
         let mut present = self.present.lock();
-        while parts.end < SegmentSet::COUNT && rows.len() < ROWS_AT_A_TIME {
+        while parts.end < SegmentSet::COUNT && rows.len() < ROWS_AT_A_TIME.get() {
             Locked::bump(&mut present);
             rows.extend(present.part(parts.end).map(|(key, value)| (key.clone(), value.clone())));
             parts.end += 1;
         }
-        let (part_of, most) = (present.parts(), 2 * rows.len().max(ROWS_AT_A_TIME));
+        let (part_of, most) = (present.parts(), 2 * rows.len().max(ROWS_AT_A_TIME.get()));
         self.undo(present, epoch, |key, old| {
             match old {
                 _ if !parts.contains(&part_of(key)) => {}
@@ -288,14 +288,14 @@ impl<K: Key, V: Record> Drop for Writer<'_, K, V> {
         let (mut bytes, mut replaced) = (size_of_val(&replaced[..]), replaced.drain(..));
         while replaced.len() > 0 {
             let end = *first_page + log.len() as u64;
-            let has_room = |page: &Page<K, V>| matches!(page, (its, Writes::Open(it)) if its == epoch && it.len() < PAGE);
+            let has_room = |page: &Page<K, V>| matches!(page, (its, Writes::Open(it)) if its == epoch && it.len() < PAGE.get());
             let last = end.checked_sub(1).filter(|last| log.get(last).is_some_and(has_room));
             bytes += last.map_or(PAGE_BYTES, |_| 0);
             let new = || (*epoch, Writes::Open(Vec::new()));
             let (_, Writes::Open(writes)) = log.get_or_insert_with(last.unwrap_or(end), new) else {
                 unreachable!("a sealed page has no room")
             };
-            let count = replaced.len().min(PAGE - writes.len());
+            let count = replaced.len().min(PAGE.get() - writes.len());
             writes.reserve_exact((writes.len() + count).next_power_of_two() - writes.len());
             writes.extend(replaced.by_ref().take(count));
         }
@@ -342,7 +342,11 @@ mod tests {
                 let some;
                 (some, next) = table.rows_from(Epoch(2), first).unwrap();
                 assert!(disk.take_reads() <= pages, "one question has read the log again");
-                assert!(some.len() <= 4 * ROWS_AT_A_TIME, "an answer has {} rows", some.len());
+                assert!(
+                    some.len() <= 4 * ROWS_AT_A_TIME.get(),
+                    "an answer has {} rows",
+                    some.len()
+                );
                 found.extend(some);
             }
             found.sort_unstable();

@@ -7,17 +7,17 @@ use std::collections::BinaryHeap;
 use std::collections::binary_heap::PeekMut;
 use std::hash::Hash;
 
-use tidewater::{Keyed, Record, Timestamp};
+use tidewater::{Keyed, Record, Timestamp, Tuning};
 
 /// A pass keeps about one sighting in this many, and in tests fewer than otherwise.
 const KEPT_ONE_IN: usize = 8;
-const FEWEST_KEPT: usize = if cfg!(debug_assertions) { 2 } else { 4096 };
+const FEWEST_KEPT: Tuning<usize> = Tuning::new(4096, 2);
 
 /// How many records are fetched from memory together.
 const AT_A_TIME: usize = 64;
 
 fn kept_of(records: usize) -> usize {
-    FEWEST_KEPT.max(records / KEPT_ONE_IN)
+    FEWEST_KEPT.get().max(records / KEPT_ONE_IN)
 }
 
 pub struct Lapses<K, V> {

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater::{Epoch, Timestamp};
+use tidewater::{Epoch, Timestamp, Tuning};
 
 use crate::code::neighbourhood;
 use crate::inputs::Fact;
@@ -17,7 +17,7 @@ use crate::tenures::Place;
 
 /// Lists are kept in pieces of about these sizes, so that none is copied as it grows.
 const IDS_TO_A_PIECE: usize = 1024;
-const COPIED_BYTES_TO_A_PIECE: usize = if cfg!(debug_assertions) { 64 } else { 16 << 10 };
+const COPIED_BYTES_TO_A_PIECE: Tuning<usize> = Tuning::new(16 << 10, 64);
 
 /// By provisional code, the final one.
 pub type Recoding = BTreeMap<u64, u64>;
@@ -103,9 +103,11 @@ impl Copies {
     #[inline]
     pub fn copy_if(&mut self, is_provisional: bool, row: Fact<u64>) -> Fact<u64> {
         if is_provisional {
-            match self.0.last_mut().filter(|it| it.len() + 32 <= COPIED_BYTES_TO_A_PIECE) {
+            match self.0.last_mut().filter(|it| it.len() + 32 <= COPIED_BYTES_TO_A_PIECE.get()) {
                 Some(last) => put(&row, last),
-                None => put(&row, self.0.push_mut(Vec::with_capacity(COPIED_BYTES_TO_A_PIECE))),
+                None => {
+                    put(&row, self.0.push_mut(Vec::with_capacity(COPIED_BYTES_TO_A_PIECE.get())))
+                }
             }
         }
         row

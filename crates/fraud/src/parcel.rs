@@ -3,13 +3,13 @@
 //! A row passes two registrars. All that one worker has for another go as one record, and are read where they lie.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Router, WorkerId};
+use tidewater::{Router, Tuning, WorkerId};
 
 use crate::code::registrar;
 use crate::inputs::Says;
 
 /// A parcel ends once it has so many bytes. Tests take few, so that they have many.
-const FULL_BYTES: usize = if cfg!(debug_assertions) { 256 } else { 60 << 10 };
+const FULL_BYTES: Tuning<usize> = Tuning::new(60 << 10, 256);
 /// About what a row of two UUIDs takes.
 const USUAL_ROW_BYTES: usize = 112;
 const PACKED_HERE: &str = "a worker of this build packed it";
@@ -73,7 +73,7 @@ impl Packer {
     /// For about so many `rows`.
     pub fn new(router: Router, rows: usize) -> Self {
         let open = Vec::from_iter((0..router.workers()).map(WorkerId).map(Parcel::empty));
-        let share = (rows.div_ceil(open.len()) * USUAL_ROW_BYTES).min(FULL_BYTES + 1024);
+        let share = (rows.div_ceil(open.len()) * USUAL_ROW_BYTES).min(FULL_BYTES.get() + 1024);
         Self { router, open, full: Vec::new(), share }
     }
 
@@ -88,7 +88,7 @@ impl Packer {
         put_text(text, &mut parcel.bytes);
         rest.write(&mut parcel.bytes);
         put(says, &mut parcel.bytes);
-        if parcel.bytes.len() >= FULL_BYTES {
+        if parcel.bytes.len() >= FULL_BYTES.get() {
             self.full.push(std::mem::replace(parcel, Parcel::empty(parcel.to)));
         }
     }

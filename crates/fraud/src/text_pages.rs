@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex};
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Cold, ColdStorage, Fetch, Locked, Scope, SecretHasher, State};
+use tidewater::{Cold, ColdStorage, Fetch, Locked, Scope, SecretHasher, State, Tuning};
 
 /// With its length, a page fills one block of the disk. Tests take less, so that they have many pages.
-const PAGE_BYTES: usize = if cfg!(debug_assertions) { 64 } else { 4092 };
+const PAGE_BYTES: Tuning<usize> = Tuning::new(4092, 64);
 /// What a text takes in a page besides its own bytes: its code and its length.
 const ENTRY_BYTES: usize = 9;
 /// Pages are numbered round and round, in so many bits.
@@ -109,7 +109,7 @@ impl Texts<'_> {
     /// Returns the page that has it, until it is [dropped](Self::drop_from) from there.
     pub fn add(&mut self, code: u64, text: &str) -> u32 {
         let open = self.open.get_or_insert_with((), OpenPage::default);
-        if open.bytes.len() + ENTRY_BYTES + text.len() > PAGE_BYTES {
+        if open.bytes.len() + ENTRY_BYTES + text.len() > PAGE_BYTES.get() {
             let mut uses = self.saved.uses.lock();
             if open.used.wanted > 0 {
                 uses.insert(open.number, open.used);
@@ -153,7 +153,7 @@ impl Texts<'_> {
 
     /// What a wanted text takes in the pages, on average.
     pub fn usual_bytes(&self, wanted: usize) -> usize {
-        self.saved.uses.lock().len() * PAGE_BYTES / wanted.max(1)
+        self.saved.uses.lock().len() * PAGE_BYTES.get() / wanted.max(1)
     }
 
     /// Takes out the pages of one part that have long been under half full. Shows `each` every text of those, with

@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_dataflow::Epoch;
+use tidewater_dataflow::{Epoch, Tuning};
 
 use crate::history::Journal;
 use crate::history::comparison::Comparison;
@@ -18,7 +18,7 @@ use crate::smallest::keep_smallest;
 use crate::trail::ring_at_home;
 
 /// Fewer accounts are read whole each time. In tests nearly all get a list.
-const LISTED_FROM: usize = if cfg!(debug_assertions) { 3 } else { 4096 };
+const LISTED_FROM: Tuning<usize> = Tuning::new(4096, 3);
 /// For a part of one in so many of a worker's slots, a scan of them all is quicker than a walk of its trees.
 const SCANNED_ONE_IN: u64 = 16;
 /// A list is dropped if it is not read for so many epochs.
@@ -202,7 +202,7 @@ impl Solved {
     fn smallest_of(&mut self, part: &Settled, wanted: Wanted, shard: &Shard) -> Vec<u64> {
         let Settled { id, old, ring, accounts, .. } = *part;
         // To find even a few stayers of a giant may take a pass over all open trees.
-        let is_large = accounts >= LISTED_FROM as u64 || self.parts().is_rest_of_giant(id);
+        let is_large = accounts >= LISTED_FROM.get() as u64 || self.parts().is_rest_of_giant(id);
         if is_large && let Some(found) = self.read(ring, Some(id), wanted, shard) {
             return found;
         }
@@ -264,7 +264,7 @@ impl Solved {
         }
         self.read(ring, None, (count, u64::MAX), shard).unwrap_or_else(|| {
             let slots = all();
-            if slots.len() >= LISTED_FROM {
+            if slots.len() >= LISTED_FROM.get() {
                 self.lists.insert(ring.id, List::of(&slots, count, self.epoch, shard));
             }
             let rest = slots.into_iter().filter(|&it| self.parts().of_slot(shard, it).is_none());

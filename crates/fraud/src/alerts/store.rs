@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{
-    Cold, ColdStorage, Epoch, FEED, Footprint, Reads, Record, Retention, Scope, State,
+    Cold, ColdStorage, Epoch, FEED, Footprint, Reads, Record, Retention, Scope, State, Tuning,
 };
 
 use super::bases::{Based, Bases};
@@ -15,9 +15,9 @@ use super::share::{Body, keep_smallest};
 /// The name of the question. Under this name, stored rows can still be read after an upgrade.
 pub const ALERTS: &str = FEED;
 /// A page ends once it holds so many numbers. Tests take few, so that they have many pages.
-const PAGE: usize = if cfg!(debug_assertions) { 64 } else { 8192 };
+const PAGE: Tuning<usize> = Tuning::new(8192, 64);
 /// Remains with fewer accounts are stored whole. A base would keep more in memory than it saved on the disk.
-const FEWEST_WITH_A_BASE: usize = if cfg!(debug_assertions) { 4 } else { 128 };
+const FEWEST_WITH_A_BASE: Tuning<usize> = Tuning::new(128, 4);
 
 /// Some alerts: each body, with the rings that have it.
 pub type Groups = Vec<(Body, Vec<u64>)>;
@@ -135,7 +135,7 @@ impl Store {
     ) {
         self.alerts.write(epoch, || {
             let (mut groups, mut weight, mut last) = (BTreeMap::<Body, Vec<u64>>::new(), 0, None);
-            while weight < PAGE
+            while weight < PAGE.get()
                 && let Some((ring, body)) = alerts.next()
             {
                 let of_body = body.weight();
@@ -147,7 +147,7 @@ impl Store {
         });
         let mut rest = Vec::new();
         let mut whole = remains.filter_map(|(ring, it)| {
-            if it.accounts().len() < FEWEST_WITH_A_BASE {
+            if it.accounts().len() < FEWEST_WITH_A_BASE.get() {
                 return Some((ring, it));
             }
             rest.push((ring, self.bases.reduce(ring, epoch, &it)));
@@ -214,7 +214,7 @@ fn next_page<T>(
     weigh: impl Fn(&T) -> usize,
 ) -> Option<(u64, Vec<(u64, T)>)> {
     let (mut page, mut weight) = (Vec::new(), 0);
-    while weight < PAGE
+    while weight < PAGE.get()
         && let Some(next) = items.next()
     {
         weight += weigh(&next.1);

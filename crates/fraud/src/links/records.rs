@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use hashbrown::HashMap;
-use tidewater::{Epoch, Locked, Retention, Scope, SecretHasher, SegmentSet, Timestamp};
+use tidewater::{Epoch, Locked, Retention, Scope, SecretHasher, SegmentSet, Timestamp, Tuning};
 
 use super::message::Message;
 use crate::dated::{Dated, Writer};
@@ -14,7 +14,7 @@ use crate::tables::PAIRS;
 
 /// At most one record in so many lapses on a guess, unless they are few.
 const GUESSED_ONE_IN: usize = 16;
-const SURELY_FEW: usize = if cfg!(debug_assertions) { 8 } else { 4096 };
+const SURELY_FEW: Tuning<usize> = Tuning::new(4096, 8);
 
 pub struct Records {
     table: Dated<Pair, Record>,
@@ -128,7 +128,7 @@ impl Records {
     /// for the epoch might not do.
     pub fn sweep_if_small(&mut self, time: Timestamp) -> Option<Sweep> {
         let (sweep, most) = (self.sweep(time, Vec::new()), self.now().len() / GUESSED_ONE_IN);
-        if sweep.parts.is_empty() && sweep.listed.len() <= most.max(SURELY_FEW) {
+        if sweep.parts.is_empty() && sweep.listed.len() <= most.max(SURELY_FEW.get()) {
             return Some(sweep);
         }
         self.lapses.forget();

@@ -5,7 +5,7 @@
 //! only their shares are added up.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_dataflow::{AsOf, Scope};
+use tidewater_dataflow::{AsOf, Scope, Tuning};
 
 use super::answers::Rank;
 use super::facts::Member;
@@ -20,9 +20,9 @@ const CANDIDATES: &str = "possible hubs";
 const SHARES: &str = "shares of degrees";
 
 /// About how many shares all workers give at a time. Tests take few, so that they need several turns.
-const SHARES_AT_A_TIME: u32 = if cfg!(debug_assertions) { 1 << 9 } else { 1 << 21 };
+const SHARES_AT_A_TIME: Tuning<u32> = Tuning::new(1 << 21, 1 << 9);
 /// About how many ghosts may make their accounts candidates. Each worker is sent four bytes for each.
-const LARGE_GHOSTS: u64 = if cfg!(debug_assertions) { 1 << 4 } else { 1 << 16 };
+const LARGE_GHOSTS: Tuning<u64> = Tuning::new(1 << 16, 1 << 4);
 
 /// An account, its ends that are wanted, and its live ones.
 type Share = (u64, u64, u64);
@@ -71,7 +71,7 @@ pub async fn most_ends<J: AsOf>(
     limit: usize,
 ) -> Result<Vec<(u64, u64, u64)>, J::Error> {
     let (workers, count) =
-        (job.router().workers(), SHARES_AT_A_TIME.div_ceil(job.router().workers()));
+        (job.router().workers(), SHARES_AT_A_TIME.get().div_ceil(job.router().workers()));
     let surveys: Vec<Survey> = job.ask_all_retained(SURVEY, (filter, as_count(limit))).await?;
     let mut ranks = Vec::from_iter(surveys.iter().flat_map(|it| &it.whole).copied());
     keep_smallest(&mut ranks, limit);
@@ -116,7 +116,7 @@ fn add_up(shares: impl Iterator<Item = Share>) -> Vec<(Rank, u64)> {
 /// The least number of ends that only a few ghosts have.
 fn large_share(surveys: &[Survey]) -> u64 {
     let from = |log: usize| surveys.iter().flat_map(|it| &it.ghosts[log..]).sum::<u64>();
-    1 << (0..32).find(|&log| from(log) <= LARGE_GHOSTS).unwrap_or(32)
+    1 << (0..32).find(|&log| from(log) <= LARGE_GHOSTS.get()).unwrap_or(32)
 }
 
 fn survey(past: &mut Past, (filter, limit): (EndFilter, u32)) -> Option<Survey> {

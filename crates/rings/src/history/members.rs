@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_dataflow::{AsOf, Reads, Scope};
+use tidewater_dataflow::{AsOf, Reads, Scope, Tuning};
 
 use super::keys::Keys;
 use super::past::{Past, SCATTERED, Sources};
@@ -21,11 +21,11 @@ const SCAN: &str = "members";
 const SEARCH: &str = "neighbourhood";
 
 /// The largest ring that is searched. Tests take a small one, so that they scan too.
-const SEARCHED: u64 = if cfg!(debug_assertions) { 24 } else { 1 << 12 };
+const SEARCHED: Tuning<u64> = Tuning::new(1 << 12, 24);
 /// A search gives way to a scan after so many round trips.
 const ROUNDS: usize = 12;
 /// A worker follows so many links in a row, since each may cost a pass over its later journals.
-const LEVELS: usize = if cfg!(debug_assertions) { 3 } else { 32 };
+const LEVELS: Tuning<usize> = Tuning::new(32, 3);
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 struct Wanted {
@@ -75,7 +75,7 @@ pub async fn members<J: AsOf>(
     after: Option<u64>,
     limit: usize,
 ) -> Result<Vec<u64>, J::Error> {
-    if ring.size <= SEARCHED
+    if ring.size <= SEARCHED.get()
         && let Some(all) = connected_to(job, ring).await?
     {
         return Ok(all.into_iter().filter(|&it| Some(it) > after).take(limit).collect());
@@ -106,7 +106,7 @@ async fn connected_to<J: AsOf>(job: &J, ring: Ring) -> Result<Option<BTreeSet<u6
 fn search(past: &mut Past, (accounts, size): (Vec<u64>, u64)) -> Option<Reached> {
     let (mut level, _) = past.slots_of(&accounts)?;
     let mut seen = Map::from_iter(level.iter().map(|it| (it, ())));
-    for _ in 0..LEVELS {
+    for _ in 0..LEVELS.get() {
         if level.len() == 0 || seen.len() as u64 == size {
             break;
         }

@@ -92,7 +92,7 @@ impl Past<'_> {
             let epoch = self.epoch;
             let ((shard, open), mut work) = (self.present()?, 0);
             let (graph, mark) = (shard.forest.graph(), mark(epoch, open));
-            while end < all && ends.len() < most && work < STEP {
+            while end < all && ends.len() < most && work < STEP.get() {
                 let (place, slot) = (end.0, slots.at(end.0 as usize));
                 (place + 8 < all.0).then(|| graph.prefetch_list(slots.at(place as usize + 8), 0));
                 let before = ends.len();
@@ -201,7 +201,7 @@ impl Past<'_> {
         while read < end.1
             && let Some(open) = self.present()?.1.filter(|it| it.epoch == end.0)
         {
-            let rows = read..end.1.min(read + STEP);
+            let rows = read..end.1.min(read + STEP.get());
             for (row, link) in rows.clone().zip(&open.links[rows.clone()]) {
                 for (near, far) in [(link.ends[0], link.ends[1]), (link.ends[1], link.ends[0])] {
                     find(near).inspect(|&place| each((end.0, row), (place, far, link.delta())));
@@ -214,12 +214,16 @@ impl Past<'_> {
         for later in self.later.iter().filter(|it| it.epoch <= end.0) {
             let Some(logs @ Logs { links, .. }) = later.logs.as_deref() else { continue };
             let rows = if later.epoch == end.0 { read..end.1 } else { 0..links.len() };
-            logs.ends_of(slots, later.epoch.0 + INDEXED_EPOCHS > end.0.0, |place, row, column| {
-                if rows.contains(&row) {
-                    let (far, delta) = (links.get(row, 1 - column), links.get(row, 2));
-                    each((later.epoch, row), (place as u32, far as Slot, unfold_sign(delta)));
-                }
-            });
+            logs.ends_of(
+                slots,
+                later.epoch.0 + INDEXED_EPOCHS.get() > end.0.0,
+                |place, row, column| {
+                    if rows.contains(&row) {
+                        let (far, delta) = (links.get(row, 1 - column), links.get(row, 2));
+                        each((later.epoch, row), (place as u32, far as Slot, unfold_sign(delta)));
+                    }
+                },
+            );
         }
         Some(())
     }

@@ -57,7 +57,7 @@ impl Past<'_> {
         let (mut others, mut cost) = (Vec::new(), 1);
         while !level.is_empty() {
             let mut onward = Vec::new();
-            for nodes in level.chunks(STEP / cost) {
+            for nodes in level.chunks(STEP.get() / cost) {
                 let (shard, open, changed) = self.present_and_changed()?;
                 for (place, &node) in nodes.iter().enumerate() {
                     nodes.get(place + GROUP).inspect(|it| it.prefetch(shard));
@@ -132,7 +132,7 @@ impl Past<'_> {
             |open| &open.nodes,
             |it| it.0,
         )?;
-        self.spend(self.later.len() * nodes.len().min(STEP) * SCATTERED);
+        self.spend(self.later.len() * nodes.len().min(STEP.get()) * SCATTERED);
         self.old_facts().rev().for_each(|it| it.undo_nodes(&nodes, &mut nexts));
         let (mut ends, mut onward) = (vec![None; nexts.len()], Vec::new());
         for (place, next) in (0..).zip(nexts) {

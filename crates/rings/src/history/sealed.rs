@@ -7,6 +7,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use fixedbitset::FixedBitSet;
 use parking_lot::Mutex;
+use tidewater_dataflow::Tuning;
 
 use super::comparison::{Changes, Comparison};
 use super::facts::{Member, Next};
@@ -17,7 +18,7 @@ use crate::ids::Slot;
 
 /// A read indexes the links of so many of the latest epochs, unless one has over so many. Those indexes are not counted
 /// as history, so they must stay small.
-pub const INDEXED_EPOCHS: u64 = if cfg!(debug_assertions) { 3 } else { 32 };
+pub const INDEXED_EPOCHS: Tuning<u64> = Tuning::new(32, 3);
 const INDEXED_LINKS: usize = 1 << 17;
 
 /// What slots and nodes held before the epoch, in ascending order.
