@@ -30,6 +30,7 @@ SHAPES = {
     "star": (2 * EACH, 0 * EACH + 1),
     "devices": (2 * EACH, 2 * (EACH - EACH % 3) + 1),
     "dense": (2 * (EACH // 10), 2 * (EACH * 2654435761 % 2**32 % 30_000) + 1),
+    "merchants": (2 * EACH, 2 * (EACH % 100) + 1),
     "chain": (2 * EACH + 2, 2 * EACH + 1),
     "tree": (2 * EACH, 2 * (EACH * 2654435761 % 2**32 % (EACH + 1)) + 1),
     "leaves": (2 * EACH + 10**9, 2 * EACH + 1),
@@ -49,6 +50,14 @@ def links(shape: str, delta: int = 1) -> Rows:
 
 def sightings(shape: str, day: int = 20) -> Rows:
     return pairs("sightings", shape, until=NOON.format(day))
+
+
+def keyed(shape: str, op: str) -> Rows:
+    to, table = pairs("keyed_links", shape, source="t", version=1, op=op, until=None)
+    return to, table.with_columns(key=EACH)
+
+
+FLOOR = "keyed_links", keyed("pairs", "floor")[1].head(1).with_columns(key=None, version=2)
 
 
 def marks(to: str, shape: str, value: bool = True) -> Rows:
@@ -94,6 +103,13 @@ CASES: dict[str, Callable[[], list[list[Rows]]]] = {
     "text sight pairs": lambda: [[sightings("pairs")]],
     "text sight others": lambda: [[sightings("pairs")], [sightings("others")]],
     "text add leaves": lambda: [[links("pairs")], [links("leaves")]],
+    "text add merchants": lambda: [[("links", links("merchants")[1].head(100))], [links("merchants")]],
+    "text remove pairs": lambda: [[links("pairs")], [links("pairs", -1)]],
+    "key pairs": lambda: [[links("star")], [keyed("pairs", "link")]],
+    "delete pairs": lambda: [[keyed("pairs", "link")], [keyed("pairs", "delete")]],
+    **{f"floor {it}": lambda it=it: [[keyed(it, "link")], [FLOOR]] for it in ("pairs", "star", "dense")},
+    "text floor pairs": lambda: [[keyed("pairs", "link")], [FLOOR]],
+    "text lapse star": lambda: [[sightings("star", 5)], []],
     "text lapse pairs": lambda: [[sightings("pairs", 5)], []],
 }
 

@@ -16,6 +16,7 @@ use crate::checkpoint::{DiskSpace, UnsavedWork};
 use crate::context::Context;
 use crate::execution::Runtime;
 use crate::health::FailureDetector;
+use crate::memory::Memory;
 use crate::placement::fewest_members;
 use crate::protocol::{Backpressure, Failure, HeartbeatReply, Shortage, limit_of};
 use crate::timing::SHORTAGE_SHOWN;
@@ -61,6 +62,11 @@ impl Verdict {
     /// Whether batches are to be held.
     pub fn is_wait(self) -> bool {
         matches!(self, Verdict::Wait(_))
+    }
+
+    /// Whether a batch must be read all the same, since it is taken if its rows only free memory.
+    pub fn depends_on_rows(self) -> bool {
+        matches!(self, Verdict::Refuse(Backpressure::Memory(it)) if Memory::may_free(it))
     }
 
     /// `checked` is what [`check`] says. If the open epoch `is_full`, the node must see which a batch names.
@@ -191,11 +197,14 @@ pub(crate) fn check(
     }
 }
 
-/// The leader's verdict, unless it is only against input that builds up the job's standing reserve, and no such is
-/// on offer.
+/// The leader's verdict, unless it is for want of memory, and this kind of batch may go further. A node that has no
+/// forecast can tell that by the room which the others have left it.
 fn leaders_refusal(cx: &Context, news: &HeartbeatReply) -> Option<Backpressure> {
-    news.backpressure
-        .filter(|why| !matches!(*why, Backpressure::Memory(it) if cx.forecast().excuses(it)))
+    let is_excused = |shortage| match news.room.filter(|_| !cx.memory.knows()) {
+        Some(room) => !cx.memory.impact.lapses && cx.state().left_of(room) > 0,
+        None => cx.forecast().excuses(shortage),
+    };
+    news.backpressure.filter(|why| !matches!(*why, Backpressure::Memory(it) if is_excused(it)))
 }
 
 /// Whether the timer is to leave the open epoch open. Even an empty one costs a round of every worker,
@@ -238,7 +247,7 @@ pub(crate) fn check_priced(
     batch: &NewBatch,
 ) -> Result<(), Failure> {
     let is_safe = batch.rows == 0
-        || !cx.config.reworking_inputs.contains(&batch.input)
+        || !cx.memory.impact.reworks
         || can_price(cx, runtime)
         || ledger_will_refuse(cx)
         || is_repeat(cx, batch)
@@ -271,9 +280,13 @@ pub(crate) fn reserve(
     let share = state.left_of(room).min(spare_disk) / AHEAD_ONE_IN;
     let share = share.min(unsaved.most_ahead(cx));
     // Its price holds only if no other such batch commits first.
-    let needs_a_turn = cx.config.reworking_inputs.contains(&batch.input) && !cx.may_take_any_row();
+    let needs_a_turn = cx.memory.impact.reworks && !cx.may_take_any_row();
+    // Only its turn tells other nodes of a batch whose input is not declared to rework.
+    let is_declared = cx.config.reworking_inputs.contains(&batch.input);
     let room = match needs_a_turn {
-        true if cx.memory.is_offer_dear(cx.fewest_holders()) => room.alone(state.turns_taken()),
+        true if !is_declared || cx.memory.is_offer_dear(cx.fewest_holders()) => {
+            room.alone(state.turns_taken())
+        }
         true => room.in_turn(state.turns_taken()),
         false => room,
     };

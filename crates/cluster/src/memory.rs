@@ -19,10 +19,12 @@
 //!   usual, or than rows that each rework what earlier epochs made. Later epochs are left out, and
 //!   [admission](crate::admission) keeps them small instead.
 //! - `reserved` is what the job [says](tidewater_dataflow::Scope::reserve_memory) that work which it has
-//!   not begun will take, less the part of the margin that such work may use.
+//!   not begun will take, less the part of the margin that such work may use. That is a peak, so it stands in for the
+//!   buffers of a restore too.
 //! - `cold` is the part of those workers' cold state for which this node's disk would have no room.
 //!
-//! There is one exception. Rows are reserved for at their dearest, and a node that is idle has no
+//! Some rows may use more of the budget, by their [`Impact`], so that a full cluster can always be mended and emptied.
+//! And rows are reserved for at their dearest, and a node that is idle has no
 //! measurement to wait for that could make room. So while it is within the limit, the reservation for
 //! its next rows may [borrow](Forecast::room) some of the margin.
 //!
@@ -35,7 +37,7 @@
 //! It is a forecast and not a bound: a job can make any amount of state out of one row. So the driver holds the
 //! workers at a [ceiling](ceiling_of), and the job fails if no room is found, so that the node lives.
 
-use tidewater_dataflow::Reserve;
+use tidewater_dataflow::{Impact, Reserve};
 use tidewater_ledger::{self as ledger, Checkpoint, Room, State};
 use tidewater_progress::Epoch;
 
@@ -80,8 +82,10 @@ const MOST_BORROWED_BYTES: u64 = 64 << 20;
 /// What a job reserves is its peak, with a checkpoint being saved. So it may use this part of the budget
 /// beyond the limit, and a cluster that is nearly full still takes the rows that mend its state.
 const RESERVE_MARGIN_PERCENT: u64 = 5;
-/// Its [standing](Reserve::standing) reserve may use this part on top.
-const STANDING_MARGIN_PERCENT: u64 = 10;
+/// Its [standing](Reserve::standing) reserve may use this part on top, and so may a row that reworks the state.
+const STANDING_MARGIN_PERCENT: u64 = 5;
+/// Rows that only free memory may use this part instead of both. What they take for their history comes back.
+const FREEING_MARGIN_PERCENT: u64 = 15;
 /// An offer is *dear* if it reserves over this part of the budget. The margin covers what a cheaper one adds to the
 /// price of batches that are taken at the same moment.
 const DEAR_ONE_IN: u64 = 32;
@@ -137,6 +141,8 @@ pub(crate) struct Memory {
     /// What it last reserved for one worker with no batch on offer, and the bytes of any that is on offer now.
     unoffered: u64,
     offered: Option<u64>,
+    /// That of the batch that is being admitted, or else of an ordinary one.
+    pub impact: Impact,
     /// The room for batches that the job is not asked about, as this node or another last found it.
     pub unread_room: Option<Room>,
     /// That of any node, as far as this one has heard.
@@ -164,8 +170,10 @@ pub(crate) struct Forecast {
     /// What the job has reserved for `most_workers`, and how much of that may lie beyond the limit.
     reserved: u64,
     reserve_margin: u64,
-    /// How much more may, since it is standing.
-    standing_margin: u64,
+    /// How much of it is standing.
+    standing: u64,
+    /// How much more of the need may, for the kind of batch that is being admitted.
+    leeway: u64,
     /// The bytes of the batch on offer, and what each adds to that. Others like it may be on their way.
     offered: u64,
     reserved_per_byte: f64,
@@ -241,6 +249,7 @@ impl Memory {
             reserve: Reserve::default(),
             unoffered: 0,
             offered: None,
+            impact: Impact::ADDS,
             unread_room: None,
             smallest_budget: budget,
             cold_moved: 0,
@@ -363,13 +372,23 @@ impl Memory {
         // What a few bytes reserve beyond the dearest rows is not likely to be repeated by every few bytes.
         let added = (self.reserve.own.saturating_sub(self.unoffered) * self.workers) as f64;
         let per_byte = self.offered.map_or(0.0, |it| MAX_EXPANSION.min(added / it.max(1) as f64));
+        let part = |percent| self.smallest_budget / 100 * percent;
+        let standing = most_workers * self.reserve.standing;
+        let (reserve_margin, leeway) = match self.impact {
+            Impact { adds: false, .. } => (0, part(FREEING_MARGIN_PERCENT)),
+            Impact { reworks: true, .. } => {
+                (part(RESERVE_MARGIN_PERCENT), part(STANDING_MARGIN_PERCENT))
+            }
+            Impact { lapses: true, .. } => (part(RESERVE_MARGIN_PERCENT), 0),
+            _ => (part(RESERVE_MARGIN_PERCENT), standing.min(part(STANDING_MARGIN_PERCENT))),
+        };
         Forecast {
             offered: self.offered.unwrap_or(0),
             reserved_per_byte: per_byte * most_workers as f64 / self.workers as f64,
             reserved: reserved_for(most_workers, self.reserve),
-            reserve_margin: self.smallest_budget / 100 * RESERVE_MARGIN_PERCENT,
-            standing_margin: (most_workers * self.reserve.standing)
-                .min(self.smallest_budget / 100 * STANDING_MARGIN_PERCENT),
+            reserve_margin,
+            standing,
+            leeway,
             empty: self.empty(),
             ledger: self.ledger,
             workers: self.workers,
@@ -381,6 +400,12 @@ impl Memory {
             later: state.computable_bytes_from(basis.unfinished.next()) / self.workers,
             basis,
         }
+    }
+
+    /// Whether a batch that only frees memory may be taken in spite of that `shortage`.
+    pub fn may_free(shortage: Shortage) -> bool {
+        shortage.needed
+            <= limit_of(shortage.budget) + shortage.budget / 100 * FREEING_MARGIN_PERCENT
     }
 
     /// Whether any row fits, even one that reworks all of the state.
@@ -411,36 +436,30 @@ impl Forecast {
             input: 0,
             closed: 0,
             later: 0,
+            leeway: 0,
             ..self.unreserved()
         }
     }
 
     /// The same for a job that has reserved nothing.
     pub fn unreserved(&self) -> Forecast {
-        Forecast { reserved: 0, standing_margin: 0, reserved_per_byte: 0.0, ..*self }
+        Forecast { reserved: 0, reserved_per_byte: 0.0, ..*self }
     }
 
     /// The same for input that builds up the standing reserve.
     pub fn strict(&self) -> Forecast {
-        Forecast { standing_margin: 0, ..*self }
+        Forecast { leeway: 0, ..*self }
     }
 
-    /// Whether another node's [strict](Self::strict) forecast is over its limit by no more than the standing reserve
-    /// may be. That is taken to be the same on every node.
+    /// Whether another node's [strict](Self::strict) forecast is over its limit by no more than this batch's
+    /// leeway. That is taken to be the same on every node.
     pub fn excuses(&self, shortage: Shortage) -> bool {
-        self.standing_margin > 0
-            && shortage.needed.saturating_sub(self.standing_margin) <= limit_of(shortage.budget)
+        self.leeway > 0 && shortage.needed.saturating_sub(self.leeway) <= limit_of(shortage.budget)
     }
 
-    /// The same for a job that has made this `reserve` instead, of which nothing is standing.
+    /// The same for a job that has made this `reserve` instead.
     pub fn reserving(&self, reserve: Reserve) -> Forecast {
         Forecast { reserved: reserved_for(self.most_workers, reserve), ..self.unreserved() }
-    }
-
-    /// The same if the batch on offer and others make this `reserve`. The last to commit answers for all, so it keeps
-    /// its own margin.
-    pub fn in_company(&self, reserve: Reserve) -> Forecast {
-        Forecast { standing_margin: self.standing_margin, ..self.reserving(reserve) }
     }
 
     /// What the node would need with so many `more` bytes of input.
@@ -461,10 +480,12 @@ impl Forecast {
         let dearest = (unseen * MAX_EXPANSION).min(unseen * USUAL_EXPANSION + rework);
         let growth = likely.max(growth as f64 + dearest) as u64;
         let most = self.most_workers;
-        let reserved =
-            (self.reserved + for_others).saturating_sub(self.reserve_margin + self.standing_margin);
-        let at_peak = peak(most * (settled + buffers), most * growth) + reserved;
-        self.empty + self.ledger + self.cold + at_peak.max(most * size)
+        let (settled, growth) = (most * (settled + buffers), most * growth);
+        let reserved = (self.reserved + for_others).saturating_sub(self.reserve_margin);
+        let at_peak =
+            peak(settled, growth) + reserved.saturating_sub(buffers_of_restore(settled, growth));
+        (self.empty + self.ledger + self.cold + at_peak.max(most * size))
+            .saturating_sub(self.leeway)
     }
 
     /// What the node would need for its workers as they were last measured, with no guess in it.
@@ -491,9 +512,9 @@ impl Forecast {
         let may_borrow = self.basis.is_idle && self.has_computed_all() && self.needed(0) <= limit;
         let borrowed =
             if may_borrow { MOST_BORROWED_BYTES.min(budget / BORROWED_ONE_IN) } else { 0 };
-        let borrowed = borrowed.saturating_sub(self.reserved);
-        self.room_within(limit.saturating_add(borrowed).min(budget.saturating_sub(own_peak)))
-            .min(largest)
+        let borrowed = borrowed.saturating_sub(self.reserved.saturating_sub(self.standing));
+        let most = budget.saturating_sub(own_peak).saturating_sub(self.leeway);
+        self.room_within(limit.saturating_add(borrowed).min(most)).min(largest)
     }
 
     /// The most bytes of further input with which the node needs no more than `limit`.
@@ -516,9 +537,14 @@ fn ledger_bytes(state: &State, config: &ledger::Config) -> u64 {
     (unsaved as u64 * UNSAVED_BATCH_BYTES + ids * BATCH_ID_BYTES) >> 20 << 20
 }
 
+/// The part of the buffers in a [`peak`] that only the state calls for.
+fn buffers_of_restore(settled: u64, growth: u64) -> u64 {
+    (settled / 5).min(MAX_BUFFER_BYTES.saturating_sub(growth))
+}
+
 /// The most that a node takes when its open epoch closes, or when it restores and replays.
 fn peak(settled: u64, growth: u64) -> u64 {
-    let buffers = (settled / 5 + growth).min(MAX_BUFFER_BYTES);
+    let buffers = growth.min(MAX_BUFFER_BYTES) + buffers_of_restore(settled, growth);
     let load = growth.saturating_sub(SMALL_LOAD_BYTES.max(settled * MOST_REWORK as u64));
     settled + (growth - load) / 100 * CLOSE_PERCENT + load / 100 * LOAD_CLOSE_PERCENT + buffers
 }

@@ -43,15 +43,16 @@ impl TimeLimiter {
         }
         let (forecast, unlimited) = (cx.forecast(), unlimited(cx));
         let most = limit_of(cx.memory.smallest_budget);
-        let is_short =
-            |eighths| is_refusing || forecast.reserving(unlimited).needed(0) > most / 8 * eighths;
+        let is_short = |eighths| {
+            is_refusing || forecast.reserving(unlimited).strict().needed(0) > most / 8 * eighths
+        };
         let is_called_for = match present {
             None => {
                 is_short(SET_ABOVE_EIGHTHS) && wished.is_some_and(|it| is_well_ahead(it, state))
             }
             // One that holds the time back goes as soon as all the rest can lapse at once.
             Some(limit) if state.last_closed_at() >= Some(limit) => {
-                forecast.in_company(unlimited).needed(0) > most
+                forecast.reserving(unlimited).needed(0) > most
             }
             Some(_) => is_short(LIFTED_BELOW_EIGHTHS),
         };

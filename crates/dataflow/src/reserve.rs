@@ -13,6 +13,10 @@ use crate::{Epoch, Record};
 /// By epoch and then by input, a number of rows.
 pub type RowCounts = BTreeMap<Epoch, BTreeMap<String, u64>>;
 
+/// In those counts, this stands in place of an input for the *batches* that [rework](crate::Impact::reworks) the state,
+/// though their input is not declared to. A job must assume the worst of one whose rows have yet to reach it.
+pub const REWORKING_BATCHES: &str = "";
+
 /// The input that a job is asked to reserve for.
 #[derive(Clone, Copy)]
 pub struct Awaited<'a> {
@@ -21,7 +25,7 @@ pub struct Awaited<'a> {
     /// A batch that will be acknowledged too, if there is room.
     pub offer: Option<Offer<'a>>,
     /// Bytes of further batches, which nodes may take without asking the job. Only work that is out of proportion
-    /// to their size need be reserved for. None is to an input that the job has declared as reworking.
+    /// to their size need be reserved for. None of them [reworks](crate::Impact::reworks) the state.
     pub unread_bytes: u64,
     /// The open epoch. Rows of later ones may not reach the workers until it has closed.
     pub open: Epoch,
@@ -39,6 +43,8 @@ pub struct Times {
     pub last_close: Option<i64>,
     /// No later epoch closes after this and that. Without it, the time may jump by any amount.
     pub limit: Option<i64>,
+    /// The time of day.
+    pub now: Option<i64>,
 }
 
 /// How strictly offers are tested, where there is no room for the worst that so many rows can do. Each job has
@@ -84,8 +90,8 @@ pub struct Reserve {
     pub own: u64,
     /// What some one worker will need besides.
     pub on_one_worker: u64,
-    /// The part of `own` that the state calls for whatever input comes, or zero if the offer is of a kind that builds
-    /// it up. It may take more of the budget than the rest. So that kind is refused first, and other input goes on.
+    /// The part of `own` that the state calls for whatever input comes. It may take more of the budget than the rest,
+    /// unless the offer [builds it up](crate::Impact::lapses). So such input is refused first, and other input goes on.
     pub standing: u64,
     /// The worker cannot tell yet, since it has not looked at its state, or at rows that it must read.
     pub is_unknown: bool,

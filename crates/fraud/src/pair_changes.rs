@@ -1,9 +1,9 @@
 //! An input that takes the rows of `links`, `sightings` and `unlinks`, so that one batch, and so one epoch, has them all.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Fields, Invalid, Row, Timestamp};
+use tidewater::{Fields, Impact, Invalid, Row, Timestamp};
 
-use crate::inputs::{AccountId, Fact, Says};
+use crate::inputs::{AccountId, Fact, Says, impact_of_delta};
 
 /// The input of [`PairChange`]s.
 pub const PAIR_CHANGES: &str = "pair_changes";
@@ -64,5 +64,13 @@ impl<A: AccountId> Row for PairChange<A> {
             _ => return Err(Invalid::new("must be a time for `sight`, and blank otherwise")),
         };
         Ok(Self { from, to, op })
+    }
+
+    fn impact(&self) -> Impact {
+        match self.op {
+            PairOp::Delta(delta) => impact_of_delta(delta),
+            PairOp::Sight(_) => Impact::LAPSES,
+            PairOp::Unlink => Impact::FREES,
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use compact_str::CompactString;
-use tidewater::{Epoch, Keyed, Retention, Router, Scope, SegmentSet, Timestamp, WorkerId};
+use tidewater::{Epoch, Keyed, Locked, Retention, Router, Scope, SegmentSet, Timestamp, WorkerId};
 
 use crate::dated::{Dated, Table};
 use crate::dormant::{Dormant, Missed};
@@ -11,6 +11,7 @@ use crate::inputs::{Fact, Says};
 use crate::key::{Bounds, Close, Entry, Key, LAPSES_MARKED_SINCE_FORMAT, Update};
 use crate::lapses::Lapses;
 use crate::pair::Pair;
+use crate::reserve::KeyCensus;
 use crate::tables::owner;
 
 pub const KEYS: Table<Key, Entry> = Table::new("keys", |router, key| router.worker_for(key));
@@ -31,8 +32,8 @@ pub struct Keys {
     sources: Dated<u64, CompactString>,
     bounds: Dated<u64, Bounds>,
     lapses: Lapses<Key, Entry>,
-    /// Those of all the keys. They are not stored, but counted when first asked for.
-    heap_bytes: Option<u64>,
+    /// The keys' bytes on the heap, and how many will lapse. They are not stored, but counted when first asked for.
+    totals: Option<[u64; 2]>,
     marks_lapses: Box<dyn Fn(Epoch) -> bool + Send>,
     close: Close,
     /// What the epoch has yet to get through: rows, keys that may have to go, and parts to search for more.
@@ -45,6 +46,14 @@ pub struct Keys {
 
 fn bounds_of(source: u64, all: &Keyed<u64, Bounds>) -> Bounds {
     all.get(&source).copied().unwrap_or_default()
+}
+
+/// Notes in the totals that a key's entry has changed.
+fn total([heap_bytes, timed]: &mut [u64; 2], key: &Key, change: [Option<Entry>; 2]) {
+    let [before, after] = change.map(|it| it.map_or(0, |_| key.heap_bytes()));
+    *heap_bytes = *heap_bytes + after - before;
+    let [before, after] = change.map(|it| u64::from(it.and_then(Entry::lapses_at).is_some()));
+    *timed = *timed + after - before;
 }
 
 impl Keys {
@@ -60,7 +69,7 @@ impl Keys {
             sources: SOURCES.open(scope, retention),
             bounds: BOUNDS.open(scope, retention),
             lapses: Lapses::new(|entry: &Entry| entry.lapses_at()),
-            heap_bytes: None,
+            totals: None,
             marks_lapses: Box::new(scope.has_format(LAPSES_MARKED_SINCE_FORMAT)),
             close: Close { now: Timestamp(i64::MIN), marks_lapses: false },
             rows: Vec::new(),
@@ -84,7 +93,7 @@ impl Keys {
             let needless = part.filter(|(key, it)| it.is_needless(bounds_of(key.source, &bounds)));
             let needless = needless.filter(|it| self.dormant.get(it.0).is_none());
             for key in Vec::from_iter(needless.map(|it| it.0.clone())) {
-                self.heap_bytes.iter_mut().for_each(|it| *it -= key.heap_bytes());
+                self.totals.iter_mut().for_each(|it| it[0] -= key.heap_bytes());
                 entries.set(key, None);
             }
         }
@@ -95,11 +104,19 @@ impl Keys {
         self.entries.now().is_empty() && self.dormant.is_empty()
     }
 
-    /// How many keys it has, and the bytes that they take on the heap.
-    pub fn size(&mut self) -> (u64, u64) {
+    pub fn now(&self) -> Locked<'_, Key, Entry> {
+        self.entries.now()
+    }
+
+    pub fn census(&mut self, epoch: Epoch) -> KeyCensus {
         let entries = self.entries.now();
-        let count = || entries.iter().map(|it| it.0.heap_bytes()).sum();
-        (entries.len() as u64, *self.heap_bytes.get_or_insert_with(count))
+        let [heap_bytes, timed] = *self.totals.get_or_insert_with(|| {
+            let mut totals = [0; 2];
+            entries.iter().for_each(|(key, &it)| total(&mut totals, key, [None, Some(it)]));
+            totals
+        });
+        KeyCensus { count: entries.len() as u64, timed, heap_bytes, versions: Vec::new() }
+            .sample_versions(&entries, epoch.0)
     }
 
     /// Takes one of the epoch's rows, before [`Self::start`].
@@ -178,10 +195,7 @@ impl Keys {
             if let Some(until) = after.filter(|_| after != before) {
                 self.lapses.note(key.clone(), until);
             }
-            if let Some(bytes) = &mut self.heap_bytes {
-                *bytes = *bytes + new.map_or(0, |_| key.heap_bytes())
-                    - old.map_or(0, |_| key.heap_bytes());
-            }
+            self.totals.iter_mut().for_each(|it| total(it, &key, [old, new]));
             entries.set(key, new);
         }
         Some(AT_A_TIME)

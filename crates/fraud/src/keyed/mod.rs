@@ -13,4 +13,4 @@ mod split;
 
 pub use keys::{BOUNDS, KEYS, KEYS_KEPT, Keys, SOURCES};
 pub use row::{KEYED_LINKS, KeyedLink, Op};
-pub use split::split;
+pub use split::{hash_of_source, split};

@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use compact_str::CompactString;
-use tidewater::{Fields, Invalid, Row, Timestamp};
+use tidewater::{Fields, Impact, Invalid, Row, Timestamp};
 
 use crate::code::LONGEST_ID;
 use crate::inputs::AccountId;
@@ -113,6 +113,15 @@ impl<A: AccountId> Row for KeyedLink<A> {
             _ => return Err(Invalid::new("must be `link`, `delete`, `floor` or `horizon`")),
         };
         Ok(Self { source, version, op })
+    }
+
+    fn impact(&self) -> Impact {
+        match self.op {
+            Op::Link { until: None, .. } => Impact::ADDS,
+            Op::Link { .. } => Impact::LAPSES,
+            Op::Delete { .. } | Op::Horizon => Impact::FREES,
+            Op::Floor => Impact { reworks: self.version > 0, ..Impact::FREES },
+        }
     }
 }
 

@@ -16,7 +16,7 @@ pub fn split<A>(rows: Vec<KeyedLink<A>>, workers: u32) -> (Vec<Fact<A>>, Vec<Upd
     let mut sources = BTreeMap::<CompactString, (u64, Bounds)>::new();
     for KeyedLink { source, version, op } in rows {
         let (source, bounds) =
-            sources.entry(source).or_insert_with_key(|it| (hash(it), Bounds::default()));
+            sources.entry(source).or_insert_with_key(|it| (hash_of_source(it), Bounds::default()));
         let update =
             |text, until| Update::Key(Key { source: *source, text }, Entry::new(version, until));
         match op {
@@ -38,6 +38,6 @@ pub fn split<A>(rows: Vec<KeyedLink<A>>, workers: u32) -> (Vec<Fact<A>>, Vec<Upd
 }
 
 /// It is stored, so it may not change.
-fn hash(source: &str) -> u64 {
+pub fn hash_of_source(source: &str) -> u64 {
     u64::from_be_bytes(*Sha256::digest(source).first_chunk().expect("it has 32 bytes"))
 }

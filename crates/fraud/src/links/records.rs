@@ -20,7 +20,7 @@ pub struct Records {
     table: Dated<Pair, Record>,
     lapses: Lapses<Pair, Record>,
     /// These are not stored, but counted when first asked for.
-    sightings: Option<[u64; 2]>,
+    upheld: Option<[u64; 2]>,
     /// Whether owners are told of their [passing](is_passing) links.
     pub tells_of_passing: bool,
 }
@@ -29,7 +29,7 @@ pub struct Records {
 pub struct Writing<'a> {
     table: Writer<'a, Pair, Record>,
     lapses: &'a mut Lapses<Pair, Record>,
-    sightings: &'a mut Option<[u64; 2]>,
+    upheld: &'a mut Option<[u64; 2]>,
     tells_of_passing: bool,
 }
 
@@ -52,6 +52,11 @@ fn is_passing(record: Record) -> bool {
     record.is_cut() && record.sum <= 0
 }
 
+fn count([upheld, sighted]: &mut [u64; 2], record: Record, with: fn(u64, u64) -> u64) {
+    *upheld = with(*upheld, record.is_upheld().into());
+    *sighted = with(*sighted, record.until().is_some().into());
+}
+
 impl Sweep {
     pub fn whole_table() -> Self {
         Self { listed: Vec::new(), parts: 0..SegmentSet::COUNT }
@@ -67,7 +72,7 @@ impl Records {
         Self {
             table: PAIRS.open_packed(scope, retention, packing()),
             lapses: Lapses::new(|record: &Record| record.until()),
-            sightings: None,
+            upheld: None,
             tells_of_passing: false,
         }
     }
@@ -82,10 +87,10 @@ impl Records {
 
     /// It fetches the records of a few dozen `pairs` together.
     pub fn write(&mut self, epoch: Epoch, pairs: impl Iterator<Item = Pair>) -> Writing<'_> {
-        let Self { table, lapses, sightings, tells_of_passing } = self;
+        let Self { table, lapses, upheld, tells_of_passing } = self;
         let table = table.write(epoch);
         table.present.prefetch(&Vec::from_iter(pairs));
-        Writing { table, lapses, sightings, tells_of_passing: *tells_of_passing }
+        Writing { table, lapses, upheld, tells_of_passing: *tells_of_passing }
     }
 
     /// By account, how many of these pairs are its cut links that only a sighting holds.
@@ -97,13 +102,11 @@ impl Records {
         links
     }
 
-    /// How many sighted or keyed pairs connect, and how many are cut.
-    pub fn sightings(&mut self) -> [u64; 2] {
-        *self.sightings.get_or_insert_with(|| {
+    /// How many pairs are sighted or keyed, and how many are sighted.
+    pub fn upheld(&mut self) -> [u64; 2] {
+        *self.upheld.get_or_insert_with(|| {
             let mut counts = [0; 2];
-            for (_, record) in self.table.now().iter() {
-                counts[usize::from(record.is_cut())] += u64::from(record.is_upheld());
-            }
+            self.table.now().iter().for_each(|it| count(&mut counts, *it.1, u64::strict_add));
             counts
         })
     }
@@ -156,9 +159,9 @@ impl Writing<'_> {
     pub fn set(&mut self, pair @ (from, to): Pair, change: Change, out: &mut Vec<Message>) {
         let Change { old, new } = change;
         self.table.set(pair, new.if_needed());
-        if let Some(counts) = self.sightings {
-            counts[usize::from(old.is_cut())] -= u64::from(old.is_upheld());
-            counts[usize::from(new.is_cut())] += u64::from(new.is_upheld());
+        if let Some(counts) = self.upheld {
+            count(counts, old, u64::strict_sub);
+            count(counts, new, u64::strict_add);
         }
         if let Some(until) = new.until()
             && old.until().is_none_or(|old| until < old)

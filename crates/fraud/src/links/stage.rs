@@ -194,8 +194,8 @@ impl Stage for Links {
             checks_links: has_run == Some(true) || ignores || !limits.is_empty(),
             limits,
             with_cut_links: self.muting.accounts_with_cut_links(),
-            kept_sightings: self.pairs.records.sightings().iter().sum(),
-            keys: self.keys.size(),
+            kept: self.pairs.records.upheld()[0],
+            keys: self.keys.census(graph.epoch()),
             lapsing: Lapsing::default(),
         };
         // While any worker has a sighting, the stage runs on all.
@@ -209,13 +209,9 @@ impl Stage for Links {
     }
 
     fn share(&mut self, out: &mut Vec<Note>) {
-        let [connecting, cut] = self.pairs.records.sightings();
         let over_limits = self.muting.over_limits.as_ref().map(|it| it.groups.clone());
-        let over_limits = over_limits.unwrap_or_default();
-        out.push(self.surveyor.part(
-            Lapsing { connecting, cut, over_limits, ..Lapsing::default() },
-            &self.pairs.records.now(),
-        ));
+        let counts = (self.pairs.records.upheld(), over_limits.unwrap_or_default());
+        out.push(self.surveyor.part(counts, &self.pairs.records.now(), &self.keys.now()));
     }
 
     fn hear_note(&mut self, note: Note, out: &mut Vec<Note>) {

@@ -40,19 +40,23 @@ fn sighting_of(fact: &Fact<u64>) -> Option<Sighting> {
 }
 
 fn count_arrivals(epoch: Epoch, rows: &[Row], router: &Router, exposure: &SharedExposure) {
-    let mut exposure = exposure.lock();
+    let (mut exposure, mut floors) = (exposure.lock(), Vec::new());
     let arrivals = exposure.arrivals.of(epoch);
     for row in rows {
         match row {
             Row::Fact(Fact { says: Says::Until(_), .. }) => arrivals.sighted += 1,
-            Row::Fact(fact @ Fact { says: Says::Keyed(update), .. })
-                if matches!(**update, Update::Key(..)) =>
-            {
-                arrivals.add_keyed(pair_of(fact).map(|it| keeper(router, &it)))
-            }
+            Row::Fact(fact @ Fact { says: Says::Keyed(update), .. }) => match **update {
+                Update::Key(_, entry) => arrivals.add_keyed(
+                    pair_of(fact).map(|it| keeper(router, &it)),
+                    entry.until().is_some(),
+                ),
+                Update::Bounds(_, source, it) if it.floor > 0 => floors.push((source, it.floor)),
+                Update::Bounds(..) | Update::Source(..) => {}
+            },
             _ => {}
         }
     }
+    floors.into_iter().for_each(|it| exposure.floors.hear(epoch, it));
 }
 
 impl Upcoming {

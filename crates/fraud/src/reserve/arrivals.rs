@@ -19,11 +19,14 @@ pub struct OfEpoch {
     /// Keyed rows come by their keys, and so are a fair sample. These are their number, and those with a pair by keeper.
     keyed: u64,
     keepers: Vec<u64>,
+    /// How many of them add nothing that lapses.
+    untimed: u64,
 }
 
 impl OfEpoch {
-    pub fn add_keyed(&mut self, keeper: Option<WorkerId>) {
+    pub fn add_keyed(&mut self, keeper: Option<WorkerId>, has_until: bool) {
         self.keyed += 1;
+        self.untimed += u64::from(keeper.is_none() || !has_until);
         if let Some(keeper) = keeper.map(|it| it.0 as usize) {
             self.keepers.resize(self.keepers.len().max(keeper + 1), 0);
             self.keepers[keeper] += 1;
@@ -38,6 +41,14 @@ impl Arrivals {
 
     pub fn forget_before(&mut self, first: Epoch) {
         self.0.retain(|&epoch, _| epoch >= first);
+    }
+
+    /// How many rows have come: all, the keyed ones without a pair, and the keyed ones that add nothing that lapses.
+    pub fn counts(&self) -> [u64; 3] {
+        self.0.values().fold([0; 3], |[all, deletes, untimed], it| {
+            let linked: u64 = it.keepers.iter().sum();
+            [all + it.sighted + it.keyed, deletes + it.keyed - linked, untimed + it.untimed]
+        })
     }
 
     /// About the most of so many `awaited` sightings and keyed rows that one of so many `workers` may come to keep.

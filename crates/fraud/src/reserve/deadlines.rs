@@ -1,21 +1,28 @@
-//! When the cluster's sightings lapse, by a sample. It tells how many can lapse in one epoch, if the time
+//! When the cluster's sightings and keys lapse, by a sample. It tells how many can lapse in one epoch, if the time
 //! [has a limit](Times::limit), and what that limit should be.
 //!
-//! A *step* is an eighth of the sightings, or all that lapse at one instant if those are more. Room is always
-//! kept for one, so **the limit can always move on.**
+//! A *step* is about a twentieth of the sightings, or all that lapse at one instant if those are more. Room is always
+//! kept for one, so **the limit can always move on.** A date in the far future stands for never, and is no step until
+//! it comes nearer. The limit waits before it.
+
+use std::hash::Hash;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Keyed, SegmentSet, Times};
+use tidewater::{Keyed, Record, Times, Timestamp};
 
-use crate::pair::{Pair, Record};
+use super::sample::sample;
 
 /// The sample is summed up as so many times, each of which stands for an equal share of the sightings.
 pub const SHARES: u64 = 64;
-const STEP_SHARES: usize = SHARES as usize / 8;
-/// All workers together look at about so many records. The standard error of a step is then half a share.
+const STEP_SHARES: usize = 3;
+/// All workers together look at about so many records. The standard error of a step is then a third of a share.
 const SAMPLED: u64 = 2048;
-const ERROR_SHARES: usize = 2;
-/// Stands for a pair that may go at any time: one that a key holds, or of which nothing is known.
+const ERROR_SHARES: usize = 1;
+/// A worker looks at up to so many times more, if few of its entries lapse.
+const MOST_DILUTION: u64 = 8;
+/// Twenty years, in milliseconds.
+const FAR_FUTURE: i64 = 20 * 365 * 86_400_000;
+/// Stands for a pair of which nothing is known.
 const ANY_TIME: i64 = i64::MIN;
 
 /// Times, each with how many sightings it stands for.
@@ -23,32 +30,22 @@ const ANY_TIME: i64 = i64::MIN;
 pub struct Deadlines(Vec<(i64, u64)>);
 
 impl Deadlines {
-    /// A sample of the `records` of a worker that keeps so many of `all` the sightings. Each `turn` has another.
-    pub fn sample(records: &Keyed<Pair, Record>, [kept, all]: [u64; 2], turn: u64) -> Self {
-        if kept == 0 {
+    /// A sample of a `table`, of which so many entries will lapse, among `all` that will. Each `turn` has another.
+    pub fn sample<K: Record + Hash + Eq, V: Record>(
+        (table, until): (&Keyed<K, V>, fn(&V) -> Option<Timestamp>),
+        [timed, all]: [u64; 2],
+        turn: u64,
+    ) -> Self {
+        if timed == 0 {
             return Self::default();
         }
-        let wanted = (SAMPLED * kept / all.max(kept)).max(2) as usize;
-        let stride = (records.len() / SegmentSet::COUNT / wanted).max(1);
-        // A part is in about the order of arrival, so it is sampled from end to end.
-        let (mut times, mut seen) = (Vec::new(), 0);
-        for part in (turn as usize..).take(SegmentSet::COUNT) {
-            let some =
-                records.part(part % SegmentSet::COUNT).skip(part / SegmentSet::COUNT % stride);
-            for (_, record) in some.step_by(stride) {
-                times.extend(if record.is_keyed() {
-                    Some(ANY_TIME)
-                } else {
-                    record.until().map(|it| it.0)
-                });
-                seen += 1;
-            }
-            if seen >= wanted {
-                break;
-            }
-        }
+        // The entries that never lapse are in the way.
+        let dilution = (table.len() as u64 / timed).clamp(1, MOST_DILUTION);
+        let wanted = (SAMPLED * timed / all.max(timed)).max(2) * dilution;
+        let some = sample(table, wanted as usize, turn);
+        let mut times = Vec::from_iter(some.into_iter().filter_map(|it| Some(until(it.1)?.0)));
         times.extend(times.is_empty().then_some(ANY_TIME));
-        let weight = kept.div_ceil(times.len() as u64);
+        let weight = timed.div_ceil(times.len() as u64);
         Self(times.into_iter().map(|it| (it, weight)).collect())
     }
 
@@ -69,15 +66,15 @@ impl Deadlines {
     }
 
     /// How many of the [`SHARES`] can lapse in one epoch.
-    pub fn most_shares(&self, Times { last_close, limit }: Times) -> u64 {
+    pub fn most_shares(&self, Times { last_close, limit, now }: Times) -> u64 {
         let Some(limit) = limit.filter(|_| !self.0.is_empty()) else { return SHARES };
         let due = self.through(limit.max(last_close.unwrap_or(limit)));
-        SHARES.min((due.max(self.through(ANY_TIME) + self.step()) + ERROR_SHARES) as u64)
+        SHARES.min((due.max(self.through(ANY_TIME) + self.step(now)) + ERROR_SHARES) as u64)
     }
 
     /// The limit to have, which is the present one for as long as that will do. There is none if it would save little.
-    pub fn limit(&self, Times { last_close, limit }: Times) -> Option<i64> {
-        let (untimed, step) = (self.through(ANY_TIME), self.step());
+    pub fn limit(&self, Times { last_close, limit, now }: Times) -> Option<i64> {
+        let (untimed, step) = (self.through(ANY_TIME), self.step(now));
         if limit.is_none() && 2 * (untimed + step) > self.0.len() {
             return None;
         }
@@ -94,8 +91,9 @@ impl Deadlines {
         self.0.partition_point(|it| it.0 <= time)
     }
 
-    fn step(&self) -> usize {
-        let instants = self.0[self.through(ANY_TIME)..].chunk_by(|a, b| a.0 == b.0);
+    fn step(&self, now: Option<i64>) -> usize {
+        let far = self.through(now.map_or(i64::MAX, |it| it.saturating_add(FAR_FUTURE)));
+        let instants = self.0[self.through(ANY_TIME)..far].chunk_by(|a, b| a.0 == b.0);
         instants.map(<[_]>::len).fold(STEP_SHARES, usize::max)
     }
 }
@@ -122,14 +120,15 @@ mod tests {
                 _ => random.i64(0..instants),
             };
             let mut left = Vec::from_iter((0..2000).map(time));
-            let mut times = Times { last_close: Some(-1), limit: Some(-1) };
+            let mut times = Times { last_close: Some(-1), limit: Some(-1), now: None };
             let (reserved, mut steps) = (of(&left).most_shares(times) * 2000 / SHARES, 0);
             while let Some(limit) = of(&left).limit(times).filter(|_| left.len() as u64 > reserved)
             {
                 let before = left.len();
                 left.retain(|&it| it == ANY_TIME || it > limit);
                 assert!((1..=reserved).contains(&((before - left.len()) as u64)), "seed {seed}");
-                (times, steps) = (Times { last_close: Some(limit), limit: Some(limit) }, steps + 1);
+                (times, steps) =
+                    (Times { last_close: Some(limit), limit: Some(limit), now: None }, steps + 1);
             }
             assert!(left.len() as u64 <= reserved && steps <= 25, "seed {seed}: {steps} steps");
         }
@@ -139,7 +138,11 @@ mod tests {
     fn only_a_limit_that_is_in_force_lessens_the_reserve_and_none_is_asked_for_in_vain() {
         let (spread, free) = (of(&Vec::from_iter(0..6400)), Times::default());
         assert_eq!((spread.most_shares(free), spread.limit(free)), (SHARES, Some(799)));
-        let until = |last_close, limit| Times { last_close: Some(last_close), limit: Some(limit) };
+        let until = |last_close, limit| Times {
+            last_close: Some(last_close),
+            limit: Some(limit),
+            now: None,
+        };
         assert_eq!(
             (spread.most_shares(until(0, 700)), spread.limit(until(0, 700))),
             (10, Some(700))
@@ -154,5 +157,15 @@ mod tests {
             assert_eq!((together.limit(free), together.limit(until(0, 1))), (None, None));
             assert_eq!(together.most_shares(until(0, 1)), SHARES);
         }
+    }
+
+    #[test]
+    fn the_limit_waits_before_a_date_that_stands_for_never() {
+        let never = 3 * FAR_FUTURE;
+        let (deadlines, today) = (of(&[never; 100]), Times { now: Some(0), ..Times::default() });
+        assert_eq!(deadlines.limit(today), Some(never - 1));
+        let limited = Times { last_close: Some(0), limit: Some(never - 1), ..today };
+        assert_eq!((deadlines.most_shares(limited), deadlines.limit(limited)), (10, limited.limit));
+        assert_eq!(deadlines.most_shares(Times { now: Some(2 * FAR_FUTURE), ..limited }), SHARES);
     }
 }

@@ -18,11 +18,11 @@ use crate::code::kind_of;
 /// The counts of one worker, or the sum of several.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Lapsing {
-    /// How many sightings connect, and how many are cut.
-    pub connecting: u64,
-    pub cut: u64,
+    /// How many pairs a sighting or a key holds, and how many of those sightings and keys will lapse.
+    pub upheld: u64,
+    pub timed: u64,
     pub deadlines: Deadlines,
-    /// The most sightings that one worker keeps, and the most that another does.
+    /// The most such pairs that one worker keeps, and the most that another does.
     pub most_kept: [u64; 2],
     pub accounts: u64,
     /// How many of those are [watched](super::MOST_WATCHED).
@@ -50,8 +50,8 @@ pub struct OverLimits {
 
 impl Lapsing {
     pub fn add(&mut self, other: &Lapsing) {
-        self.connecting += other.connecting;
-        self.cut += other.cut;
+        self.upheld += other.upheld;
+        self.timed += other.timed;
         self.deadlines.add(&other.deadlines);
         self.accounts += other.accounts;
         self.watched += other.watched;
@@ -60,10 +60,6 @@ impl Lapsing {
         for (&excess, accounts) in &other.over_limits {
             *self.over_limits.entry(excess).or_default() += accounts;
         }
-    }
-
-    pub fn sightings(&self) -> u64 {
-        self.connecting + self.cut
     }
 
     /// The most links that lapses can release, once so many `rows` have taken links away, and the `limits` have become

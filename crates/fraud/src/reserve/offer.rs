@@ -3,12 +3,13 @@
 use tidewater::{Awaited, Ids, Record};
 use tidewater_rings::{Change, LINKS};
 
+use super::floors::Version;
 use crate::code::first_choice;
 use crate::inputs::{
     HUB_LIMITS, HubLimit, IGNORED, Mark, SIGHTINGS, Sighting, TextChange, UNLINKS, Unlink,
 };
-use crate::keyed::{KEYED_LINKS, KeyedLink, Op};
-use crate::pair_changes::{PAIR_CHANGES, PairChange, PairOp};
+use crate::keyed::{KEYED_LINKS, KeyedLink, Op, hash_of_source};
+use crate::pair_changes::{PAIR_CHANGES, PairChange};
 
 /// Its lists are in ascending order.
 pub struct Reading {
@@ -18,8 +19,10 @@ pub struct Reading {
     pub marks: Vec<(u64, bool)>,
     /// Whether it has a row of `links` with a negative delta.
     pub removes_a_link: bool,
-    /// Whether it has a row of `pair_changes` that is a sighting.
-    pub has_sight: bool,
+    /// How many of its keyed rows have no pair, and how many add nothing that lapses.
+    pub unlinked: u64,
+    pub untimed: u64,
+    pub floors: Vec<Version>,
     /// How many of its rows are floors or horizons, which reach every worker.
     pub bounds: u64,
     /// Those of its rows of `hub_limits` that win, in any order.
@@ -49,13 +52,16 @@ impl Reading {
         let mut linked = Vec::from_iter(ends(awaited).filter_map(&code));
         marks.sort_unstable();
         linked.sort_unstable();
-        let is_bound = |it: &KeyedLink<A>| matches!(it.op, Op::Floor | Op::Horizon);
-        let bounds = awaited.offered(KEYED_LINKS).filter(is_bound).count() as u64;
-        let has_sight = awaited
-            .offered(PAIR_CHANGES)
-            .any(|it: PairChange<A>| matches!(it.op, PairOp::Sight(_)));
+        let (mut bounds, mut unlinked, mut untimed, mut floors) = (0, 0, 0, Vec::new());
+        for KeyedLink::<A> { source, version, op } in awaited.offered(KEYED_LINKS) {
+            bounds += u64::from(matches!(op, Op::Floor | Op::Horizon));
+            unlinked += u64::from(!matches!(op, Op::Link { .. }));
+            untimed += u64::from(!matches!(op, Op::Link { until: Some(_), .. }));
+            floors.extend(matches!(op, Op::Floor).then(|| (hash_of_source(&source), version)));
+        }
+        floors.sort_unstable();
         let limits = HubLimit::winners(awaited.offered(HUB_LIMITS));
-        Self { has_sight, linked, marks, removes_a_link, bounds, limits }
+        Self { unlinked, untimed, floors, linked, marks, removes_a_link, bounds, limits }
     }
 }
 

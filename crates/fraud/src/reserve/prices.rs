@@ -1,129 +1,83 @@
-//! What each kind of work takes.
+//! The one formula: what a worker's stages take, by how many links, keys and accounts they can reach.
 //!
-//! The prices are peaks of the whole process. `journal/stages-on-ghosts.md` has the measurements, and
-//! `tests/fraud/measured.rs` holds the prices to them.
+//! The prices are peaks of the whole process, for the dearest shape. `journal/one-formula-for-memory.md` has the
+//! measurements, and `tests/fraud/measured.rs` holds the prices to them.
 
-/// Bytes for a link that is cut, and for one that is released. Its keeper has [`KEPT_LINK`] of them.
-const CUT_LINK: u64 = 200;
-const RELEASED_LINK: u64 = 150;
+/// Bytes for a row that a stage handles, beyond what it takes before the close.
+const ROW: u64 = 260;
+/// For a link that is cut or released, and for one that goes.
+const REWORKED_LINK: u64 = 350;
+const GONE_LINK: u64 = 160;
+/// The part of either that falls on the link's keeper.
 pub const KEPT_LINK: u64 = 100;
-/// For a sighting that lapses, on its keeper.
-pub const LAPSED_LINK: u64 = 80;
-/// For one that lapses in another step of a catch-up: its history, less the state that it frees.
-const EARLIER_LAPSE: u64 = 150;
-/// For an account that is parted from its ring, or joined to one, and on top if it is watched.
-const PARTED_ACCOUNT: u64 = 400;
-const JOINED_ACCOUNT: u64 = 450;
-const WATCHED_ACCOUNT: u64 = 600;
-/// So many of a flagged ring's accounts are *watched*, and priced for an alert of their own. The parts that a larger
-/// ring sheds have nearly all the same alert.
+/// For an account that gets another ring, and on top if the stage after solving reads that.
+const MOVED_ACCOUNT: u64 = 130;
+const SETTLED_ACCOUNT: u64 = 270;
+/// On top for one that is *watched*, and so may get an alert of its own.
+const WATCHED_ACCOUNT: u64 = 400;
+/// So many of a flagged ring's accounts are watched. The parts that a larger ring sheds have nearly all the same alert.
 pub const MOST_WATCHED: u64 = 64;
-/// On top for any parted or new account, once there are flags. One link can bring a flag into any ring.
-const SHED_ACCOUNT: u64 = 100;
-/// For an account that only loses a cut link.
-const RECOUNTED_ACCOUNT: u64 = 250;
-/// For an old ring that a link has joined to another before the close.
-const JOINED_RING: u64 = 300;
 /// For a new account, which a load may have yet to give its vertex. After the first epoch it has a history too.
 const FIRST_ACCOUNT: u64 = 80;
 const NEW_ACCOUNT: u64 = 180;
-/// On top for one that is linked to an old account.
-const ATTACHED_ACCOUNT: u64 = 250;
-/// For a new text id: its code, and the account that it then becomes.
-const NAMED_ACCOUNT: u64 = 200;
-/// For a text id that a lapse leaves unused.
-const UNUSED_ID: u64 = 230;
+/// For a new text id.
+const NAMED_ACCOUNT: u64 = 100;
 /// For each account, when the first limit is set.
 const COUNTED_ACCOUNT: u64 = 40;
-/// For a row that a stage handles, beyond what it takes before the close.
-const ROW: u64 = 300;
-/// On top for a keyed row, whose key may be of any length.
-const KEYED_ROW: u64 = 600;
-/// For a key that a floor or a lapse makes let go of its pair, beyond the key's own bytes.
+/// For a key that lets go of its pair, beyond the key's own bytes, and for a keyed row, whose key may be of any length.
 const DROPPED_KEY: u64 = 250;
+const KEYED_ROW: u64 = 600;
+/// What an epoch leaves as history is about this part of its peak.
+const HISTORY_ONE_IN: u64 = 8;
 
 /// What one worker may have to do.
 #[derive(Clone, Copy, Default)]
 pub struct Work {
-    /// The rows that its stages handle.
+    /// The rows that its stages handle, and how many of those are keyed.
     pub rows: u64,
-    /// How many of those are keyed.
     pub keyed_rows: u64,
-    /// The keys that it owns, and the bytes of the long ones.
-    pub keys: (u64, u64),
-    /// The links that rows cut, release or remove.
-    pub cut: u64,
-    pub released: u64,
-    pub removed: u64,
-    /// Links that are cut too, but whose accounts no survey has seen.
-    pub cut_unsurveyed: u64,
-    /// The sightings that lapse: those that connect, those that are cut, and those that are awaited.
-    pub lapsed: u64,
-    pub lapsed_cut: u64,
-    pub sighted: u64,
-    /// The others, which may lapse in the epochs just before.
-    pub lapsed_earlier: u64,
-    /// The links that lapses release: those that it has, and those that are awaited.
-    pub freed: u64,
-    pub freed_awaited: u64,
-    /// How many of the latter must instead lapse to release the others: one for each account that is cut.
-    pub freeing: u64,
-    /// The accounts that it has, and how many may be watched.
+    /// The links that are cut or released.
+    pub reworked: u64,
+    /// The links that are removed, or lapse.
+    pub gone: u64,
+    /// The keys that let go of their pairs, and the bytes of the long ones.
+    pub dropped_keys: (u64, u64),
+    /// The accounts that new links join to other rings.
+    pub joined: u64,
+    /// The accounts that it will have, and how many of them may be watched.
     pub accounts: u64,
     pub watched: u64,
-    /// Whether an account that joins a ring may find it flagged.
-    pub may_have_flags: bool,
-    pub has_text_ids: bool,
-    /// The accounts and rings that have the prices of these names.
-    pub first: u64,
+    /// How many of them are new, how many have a new text id, and how many have their links counted afresh.
     pub new: u64,
-    pub attached: u64,
-    pub joined_rings: u64,
     pub named: u64,
     pub counted: u64,
+    pub is_first_epoch: bool,
+    /// Whether the stage after solving runs.
+    pub is_settled: bool,
 }
 
 impl Work {
     pub fn bytes(self) -> u64 {
-        let Work { cut, sighted, freed_awaited, accounts, attached, joined_rings, .. } = self;
-        let released = self.released + self.freed;
-        // An awaited sighting may bring two accounts.
-        let joining = released + attached + joined_rings + (2 * sighted).max(freed_awaited);
-        let watched = self.watched + if self.may_have_flags { joining } else { 0 };
-        let lapsing = self.lapsed + self.lapsed_cut + sighted;
-        let freeing = sighted.min(self.freeing);
-        // A link that goes makes one more ring at most, but may give both an alert.
-        let gone = lapsing + self.removed - sighted.min(freed_awaited) + freeing;
-        let joined = (released + 2 * sighted).min(accounts);
-        let parted = (cut + gone).min(accounts + 2 * sighted - joined);
-        // A new account joins a ring either now, or when it is released.
-        let joined = joined.max(released.min(accounts) + freed_awaited.saturating_sub(attached));
-        // A cut link parts no account when it lapses, but takes more than one that connects.
-        let recounted = parted.saturating_sub(cut + gone - self.lapsed_cut - freeing);
-        let unused = if self.has_text_ids { (2 * lapsing).min(accounts + 2 * sighted) } else { 0 };
-        // A stage is done with a row before a later epoch can release its link.
-        self.rows.saturating_sub(freed_awaited) * ROW
+        // The muted end of a link is shared with at least one other.
+        let moved = (2 * self.gone + self.reworked * 3 / 2 + self.joined).min(self.accounts);
+        // New accounts that come together are read as one part.
+        let settled = if self.is_settled { moved + self.new / 2 } else { 0 };
+        self.rows * ROW
+            + self.reworked * REWORKED_LINK
             + self.keyed_rows * KEYED_ROW
-            + self.keys.0 * DROPPED_KEY
-            + self.keys.1
-            + cut * CUT_LINK
-            + (released + freed_awaited) * RELEASED_LINK
-            + lapsing * LAPSED_LINK
-            + self.lapsed_earlier * EARLIER_LAPSE
-            + self.lapsed_cut.saturating_sub(parted) * (CUT_LINK - LAPSED_LINK)
-            + (parted - recounted) * PARTED_ACCOUNT
-            + recounted * RECOUNTED_ACCOUNT
-            + self.cut_unsurveyed * (CUT_LINK + PARTED_ACCOUNT)
-            + joined * JOINED_ACCOUNT
-            + (parted + gone.min(parted) + joined + attached + joined_rings).min(watched)
-                * WATCHED_ACCOUNT
-            + if self.may_have_flags { (parted + self.first + self.new) * SHED_ACCOUNT } else { 0 }
-            + joined_rings * JOINED_RING
-            + self.first * FIRST_ACCOUNT
-            + self.new * NEW_ACCOUNT
-            + attached * ATTACHED_ACCOUNT
+            + self.gone * GONE_LINK
+            + self.dropped_keys.0 * DROPPED_KEY
+            + self.dropped_keys.1
+            + moved * MOVED_ACCOUNT
+            + settled * SETTLED_ACCOUNT
+            + (moved + self.new).min(self.watched) * WATCHED_ACCOUNT
+            + self.new * if self.is_first_epoch { FIRST_ACCOUNT } else { NEW_ACCOUNT }
             + self.named * NAMED_ACCOUNT
-            + unused * UNUSED_ID
             + self.counted * COUNTED_ACCOUNT
+    }
+
+    /// What it leaves behind, if it is done in steps that follow each other faster than their history expires.
+    pub fn history_bytes(self) -> u64 {
+        self.bytes() / HISTORY_ONE_IN
     }
 }

@@ -7,6 +7,7 @@
 //!
 //! A worker's own findings wait for that sum. So an epoch's rows stay awaited until all that they made is counted.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -15,7 +16,8 @@ use tidewater_rings::Routed;
 
 use super::deadlines::Deadlines;
 use super::exposure::{Findings, SharedExposure};
-use super::lapsing::Lapsing;
+use super::lapsing::{Excess, Lapsing};
+use crate::key::{Entry, Key};
 use crate::pair::{Pair, Record};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -36,7 +38,7 @@ pub struct Surveyor {
     /// On worker 0, the sum so far, and how many parts it has.
     sum: (Lapsing, u32),
     /// By the last sum.
-    all_sightings: Option<u64>,
+    all_timed: Option<u64>,
 }
 
 impl Routed for Note {
@@ -51,7 +53,7 @@ impl Routed for Note {
 
 impl Surveyor {
     pub fn new(exposure: SharedExposure, workers: u32) -> Self {
-        Self { exposure, workers, waiting: None, sum: Default::default(), all_sightings: None }
+        Self { exposure, workers, waiting: None, sum: Default::default(), all_timed: None }
     }
 
     /// Takes this worker's `findings`. They need no sum unless the cluster `may_have_sightings`.
@@ -67,17 +69,27 @@ impl Surveyor {
         Arc::make_mut(&mut findings.groups).set_degree(hub, degree);
     }
 
-    /// Completes this worker's part of the sum, which has only the counts of `sightings`.
-    pub fn part(&self, sightings: Lapsing, records: &Keyed<Pair, Record>) -> Note {
-        let Findings { groups, epoch, .. } = self.waiting.as_ref().expect("the survey comes first");
-        let kept = sightings.sightings();
-        let all = self.all_sightings.unwrap_or(kept * u64::from(self.workers));
+    /// This worker's part of the sum. It keeps so many `upheld` pairs, and so many of them are `sighted`.
+    pub fn part(
+        &self,
+        ([upheld, sighted], over_limits): ([u64; 2], BTreeMap<Excess, u64>),
+        records: &Keyed<Pair, Record>,
+        keys: &Keyed<Key, Entry>,
+    ) -> Note {
+        let found = self.waiting.as_ref().expect("the survey comes first");
+        let (timed, turn) = (sighted + found.keys.timed, found.epoch.0);
+        let all = self.all_timed.unwrap_or(timed * u64::from(self.workers));
+        let mut deadlines = Deadlines::sample((records, |it| it.until()), [sighted, all], turn);
+        let of_keys = Deadlines::sample((keys, |it| it.lapses_at()), [found.keys.timed, all], turn);
+        deadlines.add(&of_keys);
         Note::Part(Box::new(Lapsing {
-            most_kept: [sightings.sightings(), 0],
-            deadlines: Deadlines::sample(records, [kept, all], epoch.0),
-            accounts: groups.accounts,
+            upheld,
+            timed,
+            most_kept: [upheld, 0],
+            deadlines,
+            accounts: found.groups.accounts,
             watched: self.exposure.lock().watched,
-            ..sightings
+            over_limits,
         }))
     }
 
@@ -93,7 +105,7 @@ impl Surveyor {
 
     pub fn hear_sum(&mut self, lapsing: Lapsing) {
         let findings = self.waiting.take().expect("the sum has this worker's part");
-        self.all_sightings = Some(lapsing.sightings());
+        self.all_timed = Some(lapsing.timed);
         self.exposure.lock().adopt(Findings { lapsing, ..findings });
     }
 }

@@ -1,16 +1,14 @@
 //! The job reserves for all that time alone can make it do, and does so before the rows that cause it are taken.
 
 use fastrand::Rng;
-use tidewater::{
-    Awaited, Epoch, Ids, Offer, RowCounts, Scope, TestCluster, Timestamp, encode_batch,
-};
+use tidewater::{Awaited, Epoch, Ids, RowCounts, Scope, TestCluster, Timestamp};
 use tidewater_fraud::{HUB_LIMITS, KEYED_LINKS, KeyedLink, Op, SIGHTINGS, UNLINKS, dataflow};
 use tidewater_rings::{LINKS, Limits};
 
 use crate::reserves::{DAY, LINKED, MUCH, after, awaited, reserved};
 
-/// The dearest release that was measured took 472 bytes for each link.
-const RELEASE: u64 = 11 * MUCH / 2;
+/// What a release adds for its links, where their accounts are priced already. `measured` checks the two together.
+const RELEASE: u64 = 7 * MUCH / 2;
 
 type Pair = (u64, u64);
 
@@ -108,7 +106,7 @@ fn a_removal_or_a_higher_limit_is_priced_for_leaving_a_device_to_its_sightings()
     let unlinks = Vec::from_iter((0..LINKED / 25).map(|it| (25 * it, LINKED + it)));
     let run = holding(24, &devices_of_25(), &for_each_device(50));
     for bytes in [reserved(&run, UNLINKS, &unlinks), reserved(&run, HUB_LIMITS, &limit(25))] {
-        assert!(bytes > at_rest(&run) + 5 * MUCH, "{bytes} against {}", at_rest(&run));
+        assert!(bytes > at_rest(&run) + RELEASE, "{bytes} against {}", at_rest(&run));
     }
 }
 
@@ -119,7 +117,8 @@ fn every_node_reserves_its_share_of_the_lapse_of_large_devices() {
         let mut run = four_workers(4, 0);
         run.feed(SIGHTINGS, &sighted((0..LINKED).map(|it| (it, first + it % devices))));
         (0..5).for_each(|_| _ = run.finish_epoch());
-        assert!(at_rest(&run) > MUCH, "{} for {devices} devices", at_rest(&run));
+        // Such a lapse was measured at 174 bytes for each link.
+        assert!(4 * at_rest(&run) > 5 * MUCH / 2, "{} for {devices} devices", at_rest(&run));
     }
 }
 
@@ -163,16 +162,9 @@ fn awaited_rows_are_charged_to_one_keeper_only_if_they_may_all_be_on_it() {
 }
 
 #[test]
-fn only_sightings_are_denied_the_margin_of_a_standing_reserve() {
-    let run = holding(0, &[], &for_each_device(25));
-    let (link, sighting) = (encode_batch(&[(1u64, 2u64, 1i8)]), encode_batch(&sighted([(1, 2)])));
-    let [link, sighting] =
-        [(LINKS, &link[..]), (SIGHTINGS, &sighting[..])].map(|(input, payload)| {
-            let reading = &Default::default();
-            let offer = Some(Offer { input, rows: 1, payload, reading });
-            run.reserve(&Awaited { offer, ..awaited(&RowCounts::new()) }).standing
-        });
-    assert!(link > MUCH && sighting == 0, "{link} and {sighting}");
+fn the_reserve_for_a_lapse_is_standing() {
+    let reserve = holding(0, &[], &for_each_device(25)).reserve(&awaited(&RowCounts::new()));
+    assert!(reserve.standing > MUCH && reserve.standing == reserve.own, "{reserve:?}");
 }
 
 /// A restart counts afresh what the epochs before it have kept up to date.
@@ -215,10 +207,10 @@ fn under_the_limit_that_it_names_the_job_reserves_for_a_step_and_no_more_lapses(
     let none = RowCounts::new();
     let unlimited = run.reserve(&awaited(&none));
     let limit = unlimited.time_limit.unwrap();
-    assert!((until(LINKED / 11).0..until(LINKED * 10 / 64).0).contains(&limit), "{limit}");
+    assert!((until(LINKED / 32).0..until(LINKED * 4 / 64).0).contains(&limit), "{limit}");
 
-    let times = tidewater::Times { last_close: Some(0), limit: Some(limit) };
+    let times = tidewater::Times { last_close: Some(0), limit: Some(limit), now: None };
     let limited = run.reserve(&Awaited { times, ..awaited(&none) });
     assert_eq!(limited.time_limit, Some(limit));
-    assert!((unlimited.own / 4..unlimited.own / 2).contains(&limited.own), "{limited:?}");
+    assert!((unlimited.own / 6..unlimited.own / 4).contains(&limited.own), "{limited:?}");
 }

@@ -3,6 +3,7 @@
 //! `FRAUD_SEEDS=10000 cargo test --test fraud` searches for longer.
 
 mod assuming;
+mod floors;
 mod histories;
 mod keyed;
 mod keyed_model;

@@ -4,6 +4,7 @@ use std::io;
 use std::marker::PhantomData;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use tidewater_dataflow::Impact;
 use tidewater_ledger::Timestamp;
 
 use super::counts::EventCounts;
@@ -13,12 +14,19 @@ use super::row::{Fields, Invalid, Row};
 use super::value::Value;
 
 /// The records of one batch, in borsh, end to end.
-#[derive(Debug, Default, PartialEq)]
+#[derive(Debug, PartialEq)]
 pub(crate) struct Records {
     pub(crate) rows: u64,
     pub(crate) bytes: Vec<u8>,
     /// What became of the events, if the body held those.
     pub(crate) events: Option<EventCounts>,
+    pub(crate) impact: Impact,
+}
+
+impl Default for Records {
+    fn default() -> Self {
+        Self { rows: 0, bytes: Vec::new(), events: None, impact: Impact::FREES }
+    }
 }
 
 /// How a body is read.
@@ -75,6 +83,7 @@ impl Records {
             read_row::<T>(Context { kinds, vouched: Some(vouched) }, &value).and_then(|row| {
                 judge()
                     .or_else(|doubt| meaning::excuse(doubt, T::COLUMNS, &value, vouched.edition))?;
+                self.impact |= row.impact();
                 encode(&row, &mut self.bytes)
             });
         row.map_err(|it| it.in_row(self.rows + 1))?;

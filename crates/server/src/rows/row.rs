@@ -1,6 +1,7 @@
 //! What a job implements so that clients can send its records as rows.
 
 use borsh::BorshSerialize;
+use tidewater_dataflow::Impact;
 use tidewater_ledger::Timestamp;
 
 /// A record that clients can send as a row of CSV or Arrow.
@@ -32,6 +33,11 @@ pub trait Row: BorshSerialize + Sized + 'static {
 
     /// Reads the fields in the order of [`Row::COLUMNS`]. An error is blamed on the last one read.
     fn read(row: &mut impl Fields) -> Result<Self, Invalid>;
+
+    /// What the row can do to the job's memory. Rows that only free some are taken even by a cluster that is full.
+    fn impact(&self) -> Impact {
+        Impact::ADDS
+    }
 
     /// For a row that is a change: how many times it adds the rest of itself, or removes it if
     /// negative. Implement this together with [`Row::with_delta`], so that the test kit can sum rows.

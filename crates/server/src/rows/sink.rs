@@ -2,6 +2,8 @@
 
 use std::marker::PhantomData;
 
+use tidewater_dataflow::Impact;
+
 use super::counts::Remarks;
 use super::edition::Edition;
 use super::header::Wanted;
@@ -106,7 +108,9 @@ impl<'r> Mapped<'r> {
     }
 
     pub fn finish(self) -> (Records, Remarks) {
-        (Records { events: Some(self.mapper.counts()), ..self.records }, self.mapper.remarks())
+        // Events give sightings.
+        let (events, impact) = (Some(self.mapper.counts()), Impact::LAPSES);
+        (Records { events, impact, ..self.records }, self.mapper.remarks())
     }
 
     /// Has `map` give one event to the mapper.
