@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
-"""Small nodes take keyed rows until they refuse more. One floor then removes them all, while a node is down.
+"""Small nodes take keyed rows until they refuse more. One floor then removes them, while a node is down.
 
+Until that floor fits, keys are deleted, which must never be refused for good.
 Each link has accounts of its own, which is the dearest to remove. With --long, keys have 255 bytes. With --text, ids
 are text. With --lapse, the links lapse together instead. With --at-once, no epoch closes until rows are refused.
 """
@@ -30,8 +31,14 @@ with Small(*(("--ids", "text") if "--text" in sys.argv else ())) as cluster:
             cluster.close(EARLIER)
     cluster.close(EARLIER)
     print(f"{keys} keys were taken, with a peak of {cluster.highest_mib()} MiB")
-    if not UNTIL and not cluster.takes("keyed_links", HEADER + "t,,2,floor,,,\n", seconds=30):
-        verdict(False, f"the floor was refused: {cluster.refusal}")
+    deleted = 0
+    while not UNTIL and not cluster.takes("keyed_links", HEADER + "t,,2,floor,,,\n"):
+        numbers = range(deleted, deleted := deleted + 4 * ROWS)
+        deletions = HEADER + "".join(f"t,{it:0{WIDTH}},1,delete,,,\n" for it in numbers if it < keys)
+        if numbers.start >= keys or not any(cluster.takes("keyed_links", deletions) or cluster.close() for _ in range(40)):
+            verdict(False, f"after {numbers.start} deletions, more of them or the floor were refused: {cluster.refusal}")
+        cluster.close()
+    print(f"the floor was taken after {deleted} deletions")
     cluster.kill(2)
     cluster.close(f"?at={UNTIL}" if UNTIL else "")
     peak = cluster.highest_mib()

@@ -177,6 +177,8 @@ pub(crate) struct Forecast {
     /// The bytes of the batch on offer, and what each adds to that. Others like it may be on their way.
     offered: u64,
     reserved_per_byte: f64,
+    /// Those bytes, if the job has reserved for all that they may rework.
+    covered: u64,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -384,6 +386,7 @@ impl Memory {
         };
         Forecast {
             offered: self.offered.unwrap_or(0),
+            covered: self.offered.filter(|_| self.reserve.covers_offer).unwrap_or(0),
             reserved_per_byte: per_byte * most_workers as f64 / self.workers as f64,
             reserved: reserved_for(most_workers, self.reserve),
             reserve_margin,
@@ -437,6 +440,7 @@ impl Forecast {
             closed: 0,
             later: 0,
             leeway: 0,
+            covered: 0,
             ..self.unreserved()
         }
     }
@@ -468,6 +472,7 @@ impl Forecast {
         let uncomputed = self.input.saturating_sub(computed) as f64;
         let so_far = self.basis.likely_growth(self.input);
         let for_others = (more.saturating_sub(self.offered) as f64 * self.reserved_per_byte) as u64;
+        let covered = (self.covered.min(more) / self.workers) as f64;
         // To read a large batch makes the process grow, which is no measure of what its rows cost.
         let more = more.div_ceil(self.workers) as f64;
         let like_the_last = more.min(computed as f64 + GUESS_WEIGHT_BYTES) * expansion;
@@ -477,7 +482,8 @@ impl Forecast {
         let of_closed = (self.closed as f64 * USUAL_EXPANSION * MOST_REWORK)
             .min((self.later as f64 + more) * (MAX_EXPANSION - USUAL_EXPANSION));
         let rework = settled as f64 * MOST_REWORK + of_closed;
-        let dearest = (unseen * MAX_EXPANSION).min(unseen * USUAL_EXPANSION + rework);
+        let dearest = unseen * USUAL_EXPANSION
+            + rework.min((unseen - covered) * (MAX_EXPANSION - USUAL_EXPANSION));
         let growth = likely.max(growth as f64 + dearest) as u64;
         let most = self.most_workers;
         let (settled, growth) = (most * (settled + buffers), most * growth);

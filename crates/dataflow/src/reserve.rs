@@ -93,6 +93,8 @@ pub struct Reserve {
     /// The part of `own` that the state calls for whatever input comes. It may take more of the budget than the rest,
     /// unless the offer [builds it up](crate::Impact::lapses). So such input is refused first, and other input goes on.
     pub standing: u64,
+    /// Whether this has all that the offer's rows can do to the old state. A node otherwise assumes much for each byte.
+    pub covers_offer: bool,
     /// The worker cannot tell yet, since it has not looked at its state, or at rows that it must read.
     pub is_unknown: bool,
     /// The [limit](Times::limit) that the job would like, if one lets it reserve less. It must move on as the time

@@ -494,9 +494,10 @@ impl Engine {
     fn add_up_reserves(&self, awaited: &Awaited) -> Reserve {
         let mut all = Reserve::default();
         for reserver in self.slots.iter().flat_map(|slot| &slot.exports.reservers) {
-            let Reserve { own, on_one_worker, standing, is_unknown, time_limit } =
+            let Reserve { own, on_one_worker, standing, covers_offer, is_unknown, time_limit } =
                 reserver(awaited);
             all.time_limit = all.time_limit.into_iter().chain(time_limit).min();
+            all.covers_offer |= covers_offer;
             all.is_unknown |= is_unknown;
             all.own = all.own.saturating_add(own / self.slots.len() as u64);
             all.standing = all.standing.saturating_add(standing / self.slots.len() as u64);

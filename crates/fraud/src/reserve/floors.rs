@@ -24,7 +24,8 @@ pub struct KeyCensus {
     pub timed: u64,
     /// The bytes of those that are too long to be kept in place.
     pub heap_bytes: u64,
-    pub versions: Vec<Version>,
+    /// A sample, each with whether its key holds a pair.
+    pub versions: Vec<(Version, bool)>,
 }
 
 /// The floors that have come for this epoch and later ones.
@@ -40,7 +41,8 @@ struct OfEpoch {
 impl KeyCensus {
     pub fn sample_versions(self, keys: &Keyed<Key, Entry>, turn: u64) -> Self {
         let some = sample(keys, SAMPLED, turn).into_iter();
-        Self { versions: some.map(|(key, it)| (key.source, it.version())).collect(), ..self }
+        let version = |(key, it): (&Key, &Entry)| ((key.source, it.version()), it.pair().is_some());
+        Self { versions: some.map(version).collect(), ..self }
     }
 
     /// So many of the keys, with their share of the heap.
@@ -60,25 +62,28 @@ impl Floors {
         self.0.retain(|&epoch, _| epoch >= first);
     }
 
-    /// How many of the `keys` these floors and the `offered` ones may drop, if there is any floor. That is all of
-    /// them, if fewer have come than were `acknowledged`.
+    /// How many of the `keys` these floors and the `offered` ones may drop, and how many of those hold a pair, if there is
+    /// any floor. That is all of them, if fewer have come than were `acknowledged`.
     pub fn most_dropped(
         &self,
         keys: &KeyCensus,
         (offered, acknowledged): (&[Version], u64),
-    ) -> Option<u64> {
+    ) -> Option<[u64; 2]> {
         if self.0.values().map(|it| it.rows).sum::<u64>() < acknowledged {
-            return Some(keys.count);
+            return Some([keys.count; 2]);
         } else if self.0.is_empty() && offered.is_empty() {
             return None;
         }
-        let is_dropped = |&&(source, version): &&Version| {
+        let is_dropped = |&&((source, version), _): &&(Version, bool)| {
             let place = offered.partition_point(|it| *it <= (source, version));
             offered.get(place).is_some_and(|it| it.0 == source)
                 || self.0.values().any(|it| it.by_source.get(&source) > Some(&version))
         };
         let sampled = keys.versions.len().max(1);
-        let dropped = keys.versions.iter().filter(is_dropped).count() + sampled / ERROR_ONE_IN;
-        Some(keys.count * dropped.min(sampled) as u64 / sampled as u64)
+        let dropped = keys.versions.iter().filter(is_dropped);
+        let counts = [dropped.clone().count(), dropped.filter(|it| it.1).count()];
+        Some(counts.map(|it| {
+            keys.count * sampled.min(it + sampled / ERROR_ONE_IN) as u64 / sampled as u64
+        }))
     }
 }

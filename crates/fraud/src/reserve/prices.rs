@@ -24,11 +24,11 @@ const NEW_ACCOUNT: u64 = 180;
 const NAMED_ACCOUNT: u64 = 100;
 /// For each account, when the first limit is set.
 const COUNTED_ACCOUNT: u64 = 40;
-/// For a key that lets go of its pair, beyond the key's own bytes, and for a keyed row, whose key may be of any length.
-const DROPPED_KEY: u64 = 250;
+/// For a key that lapses or is dropped, beyond the key's own bytes, and for a keyed row, whose key may be of any length.
+const DROPPED_KEY: u64 = 200;
 const KEYED_ROW: u64 = 600;
 /// What an epoch leaves as history is about this part of its peak.
-const HISTORY_ONE_IN: u64 = 8;
+const HISTORY_ONE_IN: u64 = 16;
 
 /// What one worker may have to do.
 #[derive(Clone, Copy, Default)]
@@ -40,7 +40,9 @@ pub struct Work {
     pub reworked: u64,
     /// The links that are removed, or lapse.
     pub gone: u64,
-    /// The keys that let go of their pairs, and the bytes of the long ones.
+    /// The awaited links that may lapse later. Their accounts are priced as new or as joined.
+    pub timed: u64,
+    /// The keys that lapse or are dropped, and the bytes of the long ones.
     pub dropped_keys: (u64, u64),
     /// The accounts that new links join to other rings.
     pub joined: u64,
@@ -65,7 +67,7 @@ impl Work {
         self.rows * ROW
             + self.reworked * REWORKED_LINK
             + self.keyed_rows * KEYED_ROW
-            + self.gone * GONE_LINK
+            + (self.gone + self.timed) * GONE_LINK
             + self.dropped_keys.0 * DROPPED_KEY
             + self.dropped_keys.1
             + moved * MOVED_ACCOUNT

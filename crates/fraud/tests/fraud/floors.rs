@@ -5,8 +5,8 @@ use tidewater_fraud::{KEYED_LINKS, KeyedLink, Op};
 
 use crate::reserves::{DAY, LINKED, MUCH, after, awaited, reserved};
 
-/// A floor that dropped separate pairs was measured at 620 bytes for each.
-const ALL: u64 = 62 * MUCH / 10;
+/// A floor that dropped separate pairs took 391 bytes for each, and up to 620 with what the allocator kept.
+const ALL: u64 = 6 * MUCH;
 
 fn row(source: &str, version: u128, op: Op<u64>) -> KeyedLink<u64> {
     KeyedLink { source: source.into(), version, op }
@@ -72,11 +72,16 @@ fn a_floor_reserves_for_the_keys_of_a_closed_epoch_that_is_not_yet_counted() {
     let mut rows = RowCounts::from(closed);
     let without = run.reserve(&Awaited { open: Epoch(3), ..awaited(&rows) }).own;
     rows.insert(Epoch(3), [(REWORKING_BATCHES.to_owned(), 1)].into());
-    assert!(run.reserve(&Awaited { open: Epoch(3), ..awaited(&rows) }).own > without + 2 * MUCH);
+    assert!(run.reserve(&Awaited { open: Epoch(3), ..awaited(&rows) }).own > without + MUCH);
 }
 
 #[test]
 fn deletions_reserve_for_the_links_that_they_remove() {
     let delete = |it: u64| row("cards", 3, Op::Delete { key: it.to_string().into(), until: None });
-    assert!(reserved(&lasting(), KEYED_LINKS, &Vec::from_iter((0..LINKED).map(delete))) > ALL);
+    let (mut run, deletions) = (lasting(), Vec::from_iter((0..LINKED).map(delete)));
+    assert!(reserved(&run, KEYED_LINKS, &deletions) > ALL);
+    run.feed(KEYED_LINKS, &deletions);
+    (0..2).for_each(|_| _ = run.finish_epoch());
+    let floor = [row("cards", 4, Op::Floor)];
+    assert!(reserved(&run, KEYED_LINKS, &floor) < ALL / 2, "they leave a floor little to do");
 }

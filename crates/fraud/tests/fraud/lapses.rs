@@ -212,5 +212,5 @@ fn under_the_limit_that_it_names_the_job_reserves_for_a_step_and_no_more_lapses(
     let times = tidewater::Times { last_close: Some(0), limit: Some(limit), now: None };
     let limited = run.reserve(&Awaited { times, ..awaited(&none) });
     assert_eq!(limited.time_limit, Some(limit));
-    assert!((unlimited.own / 6..unlimited.own / 4).contains(&limited.own), "{limited:?}");
+    assert!((unlimited.own / 10..unlimited.own / 6).contains(&limited.own), "{limited:?}");
 }

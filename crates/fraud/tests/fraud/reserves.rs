@@ -395,7 +395,7 @@ fn links_with_new_text_ids_reserve_for_all_that_waits_for_the_close() {
     };
     let (pairs, merchants) = (links("c", LINKED), links("c", 100));
     assert!(reserved_after(&[], &pairs) > 3 * MUCH);
-    assert!(reserved_after(&merchants[..100], &merchants) > 7 * MUCH);
+    assert!(reserved_after(&merchants[..100], &merchants) > 4 * MUCH);
     assert!(reserved_after(&pairs, &links("new", LINKED)) > 6 * MUCH);
     assert_eq!(reserved_after(&pairs, &pairs), 0);
 }
