@@ -98,7 +98,7 @@ impl Entry {
 
     /// Whether it holds nothing, and every row that it would beat is ignored anyway.
     pub fn is_needless(self, bounds: Bounds) -> bool {
-        self.pair().is_none() && self.version() < bounds.horizon
+        self.pair().is_none() && self.version() < bounds.horizon.max(bounds.floor)
     }
 
     pub fn until(self) -> Option<Timestamp> {

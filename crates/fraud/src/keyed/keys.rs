@@ -87,7 +87,7 @@ impl Keys {
         self.sources.expire();
         self.bounds.expire();
         let bounds = self.bounds.now();
-        if bounds.iter().any(|it| it.1.horizon > 0) {
+        if bounds.iter().any(|it| *it.1 != Bounds::default()) {
             let mut entries = self.entries.write(epoch);
             let part = entries.present.part(epoch.0 as usize % SegmentSet::COUNT);
             let needless = part.filter(|(key, it)| it.is_needless(bounds_of(key.source, &bounds)));
@@ -161,7 +161,9 @@ impl Keys {
             self.listed = leaving;
         } else if let Some(part) = self.parts.next() {
             let changing = entries.present.part(part).filter(|&(key, &entry)| {
-                entry.within(bounds_of(key.source, &all.present), self.close) != Some(entry)
+                // A needless key waits for its turn, so a floor's work follows the links that it removes.
+                let matters = entry.pair().is_some() || self.dormant.get(key).is_some();
+                matters && entry.within(bounds_of(key.source, &all.present), self.close) != Some(entry)
             });
             self.listed.extend(changing.map(|it| it.0.clone()));
         } else {

@@ -3,23 +3,26 @@
 //!
 //! A *step* is about a twentieth of the sightings, or all that lapse at one instant if those are more. Room is always
 //! kept for one, so **the limit can always move on.** A date in the far future stands for never, and is no step until
-//! it comes nearer. The limit waits before it.
+//! it comes nearer. The limit waits before it. While the sightings dwindle, a step keeps its size, or a catch-up would
+//! have no end.
 
 use std::hash::Hash;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater::{Keyed, Record, Times, Timestamp};
+use tidewater::{Epoch, Keyed, Record, Times, Timestamp};
 
 use super::sample::sample;
 
 /// The sample is summed up as so many times, each of which stands for an equal share of the sightings.
 pub const SHARES: u64 = 64;
-const STEP_SHARES: usize = 3;
+const STEP_SHARES: u64 = 3;
 /// All workers together look at about so many records. The standard error of a step is then a third of a share.
 const SAMPLED: u64 = 2048;
 const ERROR_SHARES: usize = 1;
 /// A worker looks at up to so many times more, if few of its entries lapse.
 const MOST_DILUTION: u64 = 8;
+/// A catch-up takes about so many epochs.
+const RECENT_EPOCHS: u64 = 64;
 /// Twenty years, in milliseconds.
 const FAR_FUTURE: i64 = 20 * 365 * 86_400_000;
 /// Stands for a pair of which nothing is known.
@@ -27,7 +30,26 @@ const ANY_TIME: i64 = i64::MIN;
 
 /// Times, each with how many sightings it stands for.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
-pub struct Deadlines(Vec<(i64, u64)>);
+pub struct Deadlines {
+    times: Vec<(i64, u64)>,
+    /// How many shares a step has at least, once they are summed up.
+    least_step: usize,
+}
+
+/// The most sightings that there have lately been: in this span of epochs, and in the last.
+#[derive(Default)]
+pub struct RecentMost(u64, [u64; 2]);
+
+impl RecentMost {
+    pub fn with(&mut self, epoch: Epoch, sightings: u64) -> u64 {
+        let Self(span, [this, last]) = self;
+        if std::mem::replace(span, epoch.0 / RECENT_EPOCHS) != *span {
+            *last = std::mem::take(this);
+        }
+        *this = sightings.max(*this);
+        *this.max(last)
+    }
+}
 
 impl Deadlines {
     /// A sample of a `table`, of which so many entries will lapse, among `all` that will. Each `turn` has another.
@@ -46,28 +68,30 @@ impl Deadlines {
         let mut times = Vec::from_iter(some.into_iter().filter_map(|it| Some(until(it.1)?.0)));
         times.extend(times.is_empty().then_some(ANY_TIME));
         let weight = timed.div_ceil(times.len() as u64);
-        Self(times.into_iter().map(|it| (it, weight)).collect())
+        Self { times: times.into_iter().map(|it| (it, weight)).collect(), ..Self::default() }
     }
 
     pub fn add(&mut self, other: &Self) {
-        self.0.extend(&other.0);
+        self.times.extend(&other.times);
     }
 
-    /// Leaves the time at which each share begins to lapse. The methods below need that.
-    pub fn sum_up(&mut self) {
-        self.0.sort_unstable();
+    /// Leaves the time at which each share begins to lapse. The methods below need that. There are so many sightings
+    /// `now`, and have lately been the `most`.
+    pub fn sum_up(&mut self, [now, most]: [u64; 2]) {
+        self.least_step = (STEP_SHARES * most / now.max(1)).clamp(STEP_SHARES, SHARES) as usize;
+        self.times.sort_unstable();
         let (all, mut so_far, mut shares) =
-            (self.0.iter().map(|it| it.1).sum::<u64>(), 0, Vec::new());
-        for &(time, weight) in &self.0 {
+            (self.times.iter().map(|it| it.1).sum::<u64>(), 0, Vec::new());
+        for &(time, weight) in &self.times {
             so_far += weight;
             shares.resize((so_far * SHARES).div_ceil(all) as usize, (time, all / SHARES));
         }
-        self.0 = shares;
+        self.times = shares;
     }
 
     /// How many of the [`SHARES`] can lapse in one epoch.
     pub fn most_shares(&self, Times { last_close, limit, now }: Times) -> u64 {
-        let Some(limit) = limit.filter(|_| !self.0.is_empty()) else { return SHARES };
+        let Some(limit) = limit.filter(|_| !self.times.is_empty()) else { return SHARES };
         let due = self.through(limit.max(last_close.unwrap_or(limit)));
         SHARES.min((due.max(self.through(ANY_TIME) + self.step(now)) + ERROR_SHARES) as u64)
     }
@@ -75,7 +99,7 @@ impl Deadlines {
     /// The limit to have, which is the present one for as long as that will do. There is none if it would save little.
     pub fn limit(&self, Times { last_close, limit, now }: Times) -> Option<i64> {
         let (untimed, step) = (self.through(ANY_TIME), self.step(now));
-        if limit.is_none() && 2 * (untimed + step) > self.0.len() {
+        if limit.is_none() && 2 * (untimed + step) > self.times.len() {
             return None;
         }
         // A replica that is behind still has what closed epochs have lapsed, and must not take the limit back for that.
@@ -83,18 +107,18 @@ impl Deadlines {
         let will_do = |&limit: &i64| {
             (untimed + step / 2 + 1..=closed + step + ERROR_SHARES).contains(&self.through(limit))
         };
-        limit.filter(will_do).or_else(|| Some(self.0.get(untimed + step)?.0 - 1))
+        limit.filter(will_do).or_else(|| Some(self.times.get(untimed + step)?.0 - 1))
     }
 
     /// How many shares have begun to lapse by that time.
     fn through(&self, time: i64) -> usize {
-        self.0.partition_point(|it| it.0 <= time)
+        self.times.partition_point(|it| it.0 <= time)
     }
 
     fn step(&self, now: Option<i64>) -> usize {
         let far = self.through(now.map_or(i64::MAX, |it| it.saturating_add(FAR_FUTURE)));
-        let instants = self.0[self.through(ANY_TIME)..far].chunk_by(|a, b| a.0 == b.0);
-        instants.map(<[_]>::len).fold(STEP_SHARES, usize::max)
+        let instants = self.times[self.through(ANY_TIME)..far].chunk_by(|a, b| a.0 == b.0);
+        instants.map(<[_]>::len).fold(self.least_step, usize::max)
     }
 }
 
@@ -103,8 +127,13 @@ mod tests {
     use super::*;
 
     fn of(times: &[i64]) -> Deadlines {
-        let mut deadlines = Deadlines(times.iter().map(|&it| (it, 1)).collect());
-        deadlines.sum_up();
+        left_of(times.len(), times)
+    }
+
+    fn left_of(most: usize, times: &[i64]) -> Deadlines {
+        let mut deadlines = Deadlines::default();
+        deadlines.times.extend(times.iter().map(|&it| (it, 1)));
+        deadlines.sum_up([times.len(), most].map(|it| it as u64));
         deadlines
     }
 
@@ -122,7 +151,7 @@ mod tests {
             let mut left = Vec::from_iter((0..2000).map(time));
             let mut times = Times { last_close: Some(-1), limit: Some(-1), now: None };
             let (reserved, mut steps) = (of(&left).most_shares(times) * 2000 / SHARES, 0);
-            while let Some(limit) = of(&left).limit(times).filter(|_| left.len() as u64 > reserved)
+            while let Some(limit) = left_of(2000, &left).limit(times).filter(|_| left.len() as u64 > reserved)
             {
                 let before = left.len();
                 left.retain(|&it| it == ANY_TIME || it > limit);
@@ -130,26 +159,19 @@ mod tests {
                 (times, steps) =
                     (Times { last_close: Some(limit), limit: Some(limit), now: None }, steps + 1);
             }
-            assert!(left.len() as u64 <= reserved && steps <= 25, "seed {seed}: {steps} steps");
+            assert!(left.len() as u64 <= reserved && steps <= 32, "seed {seed}: {steps} steps");
         }
     }
 
     #[test]
     fn only_a_limit_that_is_in_force_lessens_the_reserve_and_none_is_asked_for_in_vain() {
         let (spread, free) = (of(&Vec::from_iter(0..6400)), Times::default());
-        assert_eq!((spread.most_shares(free), spread.limit(free)), (SHARES, Some(799)));
-        let until = |last_close, limit| Times {
-            last_close: Some(last_close),
-            limit: Some(limit),
-            now: None,
-        };
-        assert_eq!(
-            (spread.most_shares(until(0, 700)), spread.limit(until(0, 700))),
-            (10, Some(700))
-        );
+        assert_eq!((spread.most_shares(free), spread.limit(free)), (SHARES, Some(299)));
+        let until = |last, limit| Times { last_close: Some(last), limit: Some(limit), now: None };
+        assert_eq!((spread.most_shares(until(0, 200)), spread.limit(until(0, 200))), (4, Some(200)));
         assert_eq!(
             (spread.most_shares(until(0, 3199)), spread.limit(until(0, 3199))),
-            (34, Some(799))
+            (33, Some(299))
         );
         assert_eq!(spread.limit(until(3000, 3199)), Some(3199));
         assert_eq!(spread.most_shares(until(9999, 700)), SHARES);
@@ -165,7 +187,7 @@ mod tests {
         let (deadlines, today) = (of(&[never; 100]), Times { now: Some(0), ..Times::default() });
         assert_eq!(deadlines.limit(today), Some(never - 1));
         let limited = Times { last_close: Some(0), limit: Some(never - 1), ..today };
-        assert_eq!((deadlines.most_shares(limited), deadlines.limit(limited)), (10, limited.limit));
+        assert_eq!((deadlines.most_shares(limited), deadlines.limit(limited)), (4, limited.limit));
         assert_eq!(deadlines.most_shares(Times { now: Some(2 * FAR_FUTURE), ..limited }), SHARES);
     }
 }

@@ -1,6 +1,6 @@
 //! How many of one worker's keys the awaited floors can drop, by a sample of their versions.
 //!
-//! A floor is priced when it is offered. So keys that stay cost nothing, and nor do those that a reload has renewed.
+//! A floor is priced when it is offered. So keys that stay cost nothing, and nor do those that are deleted or renewed.
 
 use std::collections::BTreeMap;
 
@@ -24,8 +24,8 @@ pub struct KeyCensus {
     pub timed: u64,
     /// The bytes of those that are too long to be kept in place.
     pub heap_bytes: u64,
-    /// A sample, each with whether its key holds a pair.
-    pub versions: Vec<(Version, bool)>,
+    /// A sample. A key that holds no pair has none.
+    pub versions: Vec<Option<Version>>,
 }
 
 /// The floors that have come for this epoch and later ones.
@@ -41,7 +41,7 @@ struct OfEpoch {
 impl KeyCensus {
     pub fn sample_versions(self, keys: &Keyed<Key, Entry>, turn: u64) -> Self {
         let some = sample(keys, SAMPLED, turn).into_iter();
-        let version = |(key, it): (&Key, &Entry)| ((key.source, it.version()), it.pair().is_some());
+        let version = |(key, it): (&Key, &Entry)| it.pair().map(|_| (key.source, it.version()));
         Self { versions: some.map(version).collect(), ..self }
     }
 
@@ -62,28 +62,25 @@ impl Floors {
         self.0.retain(|&epoch, _| epoch >= first);
     }
 
-    /// How many of the `keys` these floors and the `offered` ones may drop, and how many of those hold a pair, if there is
-    /// any floor. That is all of them, if fewer have come than were `acknowledged`.
+    /// How many of the `keys` these floors and the `offered` ones may drop, if there is any floor. That is all of
+    /// them, if fewer have come than were `acknowledged`.
     pub fn most_dropped(
         &self,
         keys: &KeyCensus,
         (offered, acknowledged): (&[Version], u64),
-    ) -> Option<[u64; 2]> {
+    ) -> Option<u64> {
         if self.0.values().map(|it| it.rows).sum::<u64>() < acknowledged {
-            return Some([keys.count; 2]);
+            return Some(keys.count);
         } else if self.0.is_empty() && offered.is_empty() {
             return None;
         }
-        let is_dropped = |&&((source, version), _): &&(Version, bool)| {
+        let is_dropped = |&&(source, version): &&Version| {
             let place = offered.partition_point(|it| *it <= (source, version));
             offered.get(place).is_some_and(|it| it.0 == source)
                 || self.0.values().any(|it| it.by_source.get(&source) > Some(&version))
         };
         let sampled = keys.versions.len().max(1);
-        let dropped = keys.versions.iter().filter(is_dropped);
-        let counts = [dropped.clone().count(), dropped.filter(|it| it.1).count()];
-        Some(counts.map(|it| {
-            keys.count * sampled.min(it + sampled / ERROR_ONE_IN) as u64 / sampled as u64
-        }))
+        let dropped = keys.versions.iter().flatten().filter(is_dropped).count();
+        Some(keys.count * sampled.min(dropped + sampled / ERROR_ONE_IN) as u64 / sampled as u64)
     }
 }

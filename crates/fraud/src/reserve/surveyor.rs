@@ -14,7 +14,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater::{Keyed, Router, WorkerId};
 use tidewater_rings::Routed;
 
-use super::deadlines::Deadlines;
+use super::deadlines::{Deadlines, RecentMost};
 use super::exposure::{Findings, SharedExposure};
 use super::lapsing::{Excess, Lapsing};
 use crate::key::{Entry, Key};
@@ -39,6 +39,7 @@ pub struct Surveyor {
     sum: (Lapsing, u32),
     /// By the last sum.
     all_timed: Option<u64>,
+    most_timed: RecentMost,
 }
 
 impl Routed for Note {
@@ -53,7 +54,7 @@ impl Routed for Note {
 
 impl Surveyor {
     pub fn new(exposure: SharedExposure, workers: u32) -> Self {
-        Self { exposure, workers, waiting: None, sum: Default::default(), all_timed: None }
+        Self { exposure, workers, waiting: None, sum: Default::default(), all_timed: None, most_timed: RecentMost::default() }
     }
 
     /// Takes this worker's `findings`. They need no sum unless the cluster `may_have_sightings`.
@@ -98,7 +99,8 @@ impl Surveyor {
         self.sum.1 += 1;
         if self.sum.1 == self.workers {
             let mut sum = Box::new(std::mem::take(&mut self.sum).0);
-            sum.deadlines.sum_up();
+            let epoch = self.waiting.as_ref().expect("the sum has this worker's part").epoch;
+            sum.deadlines.sum_up([sum.timed, self.most_timed.with(epoch, sum.timed)]);
             out.extend((0..self.workers).map(|it| Note::Sum(WorkerId(it), sum.clone())));
         }
     }

@@ -83,5 +83,5 @@ fn deletions_reserve_for_the_links_that_they_remove() {
     run.feed(KEYED_LINKS, &deletions);
     (0..2).for_each(|_| _ = run.finish_epoch());
     let floor = [row("cards", 4, Op::Floor)];
-    assert!(reserved(&run, KEYED_LINKS, &floor) < ALL / 2, "they leave a floor little to do");
+    assert!(reserved(&run, KEYED_LINKS, &floor) < ALL / 20, "they leave a floor little to do");
 }

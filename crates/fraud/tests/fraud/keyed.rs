@@ -107,6 +107,18 @@ fn a_key_that_was_forgotten_behind_the_horizon_does_not_come_back() {
     assert_eq!(trial.keys_kept(), 10);
 }
 
+#[test]
+fn a_floor_leaves_the_deleted_keys_under_it_to_be_forgotten_a_few_at_a_time() {
+    let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());
+    trial.epoch((0..500).map(|it| delete(&it.to_string(), 1)).collect());
+    trial.epoch(vec![keyed(3, Op::Floor), link("0", 2, (0, 1))]);
+    trial.finish();
+    assert!(trial.keys_kept() > 400);
+    (0..130).for_each(|_| trial.epoch(Vec::new()));
+    trial.finish();
+    assert_eq!(trial.keys_kept(), 0);
+}
+
 /// The model forgets no row, so it answers as if the clocks had never leapt.
 #[test]
 fn keyed_rows_that_a_leap_has_lapsed_come_back_when_the_time_is_set_back() {
