@@ -25,9 +25,9 @@ FLOOR = "source,key,version,op,from,to,until\nt,,3,floor,,,\n"
 Batch = tuple[str, str]
 
 
-def batch(kind: str, shape: str, first: int, is_text: bool = False) -> Batch:
-    """The input and the body for so many links from the `first` on. Those that lapse do so over a year."""
-    each = numpy.arange(first, first + ROWS)
+def batch(kind: str, shape: str, first: int, is_text: bool = False, rows: int = ROWS) -> Batch:
+    """The input and the body for so many `rows` of links from the `first` on. Those that lapse do so over a year."""
+    each = numpy.arange(first, first + rows)
     table = polars.DataFrame(dict(zip(("from", "to"), SHAPES[shape](each), strict=True)))
     if is_text:
         table = table.select(**{it: "account-" + polars.col(it).cast(polars.String) for it in table.columns})

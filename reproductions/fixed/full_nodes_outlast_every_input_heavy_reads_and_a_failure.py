@@ -35,8 +35,8 @@ def mix(seed: int) -> int:
     shapes = {kind: seeded.choice(list(SHAPES)) for kind in ADDING}
     kinds, device = seeded.sample(ADDING, len(ADDING)), "account-1" if is_text else "1"
 
-    def rows(kind: str, of: str, number: int) -> Batch:
-        return batch(kind, shapes[of], number * ROWS + 10**7 * ADDING.index(of), is_text)
+    def rows(kind: str, of: str, number: int, count: int = ROWS) -> Batch:
+        return batch(kind, shapes[of], number * ROWS + 10**7 * ADDING.index(of), is_text, count)
 
     def limit() -> Batch:
         return "hub_limits", f"kind,max_degree\n*,{seeded.choice([0, 0, 2, 7, 100, 30_000])}\n"
@@ -48,7 +48,7 @@ def mix(seed: int) -> int:
         cluster.read_heavily(READS)
         changes = [limit(), limit(), ("keyed_links", FLOOR), rows("flags", seeded.choice(kinds), 1)]
         changes += [("ignored", f"account,value\n{device},{it}\n") for it in (True, False)]
-        removals = [rows(undoing, kind, 0) for kind, undoing in UNDOING.items()]
+        removals = [rows(undoing, kind, 0, 1000) for kind, undoing in UNDOING.items()]
         steps = seeded.sample(changes + removals, len(changes + removals))
         last_with_all = seeded.choice(steps)
         for step in steps:
