@@ -69,6 +69,7 @@ class Tally:
 
     def outlive_ids(self):
         """Closes epochs until the cluster has forgotten every batch id so far."""
+        assert 'keep = "0s"' in (self.cluster.folder / "cluster.toml").read_text(), "ids would last five minutes"
         spare = f"spare-{self.counted}"
         while put(self.cluster, spare, 0, "") != 410:
             self.count(closes=50)

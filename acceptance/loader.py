@@ -34,6 +34,13 @@ class NotRefused(AssertionError):
     """A load that should have been refused was applied."""
 
 
+def keeping_little(client: tidewater.LocalCluster) -> tidewater.LocalCluster:
+    """The same cluster, started again with no more history than is promised."""
+    settings = client.folder / "cluster.toml"
+    settings.write_text('keep = "0s"\n' + settings.read_text())
+    return tidewater.local(client.folder, program=PROGRAM)
+
+
 class Loader:
     """One node with manual epochs, and a folder for files."""
 
@@ -42,6 +49,11 @@ class Loader:
         self.client = tidewater.local(
             folder / "cluster", nodes=1, workers=2, epoch_every="manual", ids=ids, kinds=kinds, program=PROGRAM
         )
+        self.address = self.client.addresses[0]
+
+    def keep_little(self) -> None:
+        """Starts the node again, so that it forgets an id after 300 epochs, however quickly they close."""
+        self.client = keeping_little(self.client)
         self.address = self.client.addresses[0]
 
     def write(self, name: str, contents: str | bytes) -> str:

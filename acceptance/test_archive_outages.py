@@ -8,7 +8,6 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-import urllib3
 from backup_sites import PAST_A_CHECKPOINT, Site, time_of
 from cluster import PROGRAM, eventually
 from s3_server import SECRET_KEY, S3Server
@@ -197,13 +196,17 @@ def test_known_bug_a_request_for_a_backup_fails_if_only_its_node_cannot_use_the_
     check(site.client().get(path)["state"], right="finished", known="failed")
 
 
-@known_bug
-def test_known_bug_an_upgrade_ends_look_ups_of_the_epochs_before_it(
+def test_an_upgrade_keeps_the_look_ups_and_feeds_of_the_epochs_before_it(
     sites: Sites, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    (site := sites(nodes=1)).pass_epochs(2)
+    (site := sites(nodes=1)).pass_epochs(3)
+    paths = ["/v1/accounts/7?epoch=0", "/v1/accounts/7?epoch=2", "/v1/rings?epoch=1", "/v1/epochs/1/changes"]
+
+    def read() -> list[list[str]]:
+        return [sorted(site.ask(it).splitlines()) for it in paths]
+
+    before = read()
     upgrade(site, monkeypatch)
+    assert json.loads(site.ask("/v1/accounts/7"))["epoch"] == 2
     site.pass_epochs(1)
-    site.ask("/v1/accounts/7?epoch=2")
-    reply = urllib3.request("GET", f"http://{site.addresses[0]}/v1/accounts/7?epoch=1")
-    check(reply.status, right=200, known=410)
+    assert read() == before and site.status()["oldest_epoch"] == 0

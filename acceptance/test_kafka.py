@@ -76,7 +76,7 @@ def test_a_round_that_was_written_down_but_never_sent_is_sent(start_cluster, top
 
 
 def test_a_restart_after_the_cluster_forgot_the_last_batch_repeats_nothing(start_cluster, topic):
-    cluster = start_cluster()
+    cluster = start_cluster(keep="0s")
     client = cluster.client()
     topic.write(star(1, 10))
     connector = topic.connect(cluster)
@@ -141,7 +141,7 @@ def test_a_cluster_restored_from_a_copy_stops_the_connector_at_every_start(start
 
 
 def test_a_batch_that_was_forgotten_before_its_reply_came_is_not_repeated(start_cluster, topic):
-    tally = Tally(cluster := start_cluster())
+    tally = Tally(cluster := start_cluster(keep="0s"))
     leave_a_round_unsent(topic, cluster, star(1, 1))
     assert put(cluster, f"kafka-{topic.name}", 0, "0,1,1") == 200
     tally.outlive_ids()
@@ -151,7 +151,7 @@ def test_a_batch_that_was_forgotten_before_its_reply_came_is_not_repeated(start_
 
 
 def test_other_rows_under_its_id_stop_the_connector_even_once_they_are_forgotten(start_cluster, topic):
-    tally = Tally(cluster := start_cluster())
+    tally = Tally(cluster := start_cluster(keep="0s"))
     leave_a_round_unsent(topic, cluster, star(1, 1))
     assert put(cluster, f"kafka-{topic.name}", 0, "7,8,1") == 200
     assert "other records" in refusal(topic, cluster)
@@ -161,7 +161,7 @@ def test_other_rows_under_its_id_stop_the_connector_even_once_they_are_forgotten
 
 def test_whatever_a_power_cut_takes_from_the_broker_stops_the_connector(start_cluster, broker):
     """One cut for three connectors, since a broker is slow to start."""
-    tally = Tally(cluster := start_cluster())
+    tally = Tally(cluster := start_cluster(keep="0s"))
     with contextlib.ExitStack() as stack:
         topics = [Topic(broker, name) for name in ("lost-rounds", "lost-records", "lost-rival")]
         rounds, records, rival = [stack.enter_context(contextlib.closing(it)) for it in topics]
@@ -208,7 +208,7 @@ def test_the_progress_log_is_synced_at_every_write(start_cluster, topic):
 
 
 def test_new_brokers_are_not_taken_for_the_old(start_cluster, topic, tmp_path):
-    tally = Tally(cluster := start_cluster())
+    tally = Tally(cluster := start_cluster(keep="0s"))
     topic.connect(cluster)
     feed_in_rounds(topic, tally, [1, 2, 3])
     topic.disconnect()
@@ -227,7 +227,7 @@ def test_new_brokers_are_not_taken_for_the_old(start_cluster, topic, tmp_path):
 
 
 def test_a_topic_that_is_made_again_is_not_read_from_the_old_offset(start_cluster, topic):
-    tally = Tally(cluster := start_cluster())
+    tally = Tally(cluster := start_cluster(keep="0s"))
     topic.connect(cluster)
     feed_in_rounds(topic, tally, [1, 2])
     topic.disconnect()
@@ -243,7 +243,7 @@ def test_a_topic_that_is_made_again_is_not_read_from_the_old_offset(start_cluste
 
 
 def test_a_restore_that_loses_only_unannounced_batches_stops_the_connector(start_cluster, topic):
-    tally = Tally(cluster := start_cluster())
+    tally = Tally(cluster := start_cluster(keep="0s"))
     running = topic.connect(cluster, stderr=subprocess.PIPE, text=True)
     feed_in_rounds(topic, tally, [1])
     cluster.copy_disks()
@@ -279,7 +279,7 @@ def test_a_new_partition_is_read_from_its_very_first_record(start_cluster, topic
 
 
 def test_a_salvaged_cluster_is_sent_what_it_lacks_and_nothing_twice(start_cluster, topic, tmp_path):
-    tally = Tally(old := start_cluster())
+    tally = Tally(old := start_cluster(keep="0s"))
     topic.connect(old)
     feed_in_rounds(topic, tally, [1, 2, 3])
     tally.outlive_ids()
@@ -457,7 +457,7 @@ def test_a_round_that_does_not_count_spoils_no_other(start_cluster, topic):
 
 
 def test_a_lagging_copy_cannot_hide_a_restore_by_sending_the_last_batch_again(start_cluster, topic):
-    tally = Tally(cluster := start_cluster())
+    tally = Tally(cluster := start_cluster(keep="0s"))
     topic.connect(cluster)
     feed_in_rounds(topic, tally, [1])
     cluster.copy_disks()
@@ -713,7 +713,7 @@ def cut_topics(broker, tmp_path_factory):
         for name in ("refilled", "refilled-and-expired", "whole", "expired", "seen"):
             folder = tmp_path_factory.mktemp(name)
             topic = stack.enter_context(contextlib.closing(Topic(broker, folder.name)))
-            cluster = Cluster(folder / "cluster", "manual")
+            cluster = Cluster(folder / "cluster", "manual", keep="0s")
             stack.callback(cluster.stop)
             for node in range(3):
                 cluster.start(node)
@@ -785,7 +785,7 @@ def test_the_connector_knows_its_own_forgotten_batch_after_an_election(cut_topic
 
 
 def test_the_forgotten_batch_of_a_namesake_is_not_taken_for_the_connectors_own(start_cluster, topic):
-    tally = Tally(cluster := start_cluster())
+    tally = Tally(cluster := start_cluster(keep="0s"))
     leave_a_round_unsent(topic, cluster, star(1, 1))
     assert put(cluster, f"kafka-{topic.name}", 0, "7,8,1") == 200
     tally.outlive_ids()

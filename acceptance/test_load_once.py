@@ -366,6 +366,7 @@ def test_a_file_that_an_earlier_release_recorded_is_still_known(node):
 
 @pytest.mark.parametrize("taken", [0, 3, 2**64 - 1])
 def test_batch_ids_that_another_sender_used_up_are_not_taken_for_applied(node, tmp_path_factory, taken):
+    node.keep_little()
     # Nine batches, so that the first lane has two.
     text = "from,to,sum\n1,2,550000\n"
     with (other := Loader(tmp_path_factory.mktemp("other"))).client:
@@ -380,6 +381,7 @@ def test_batch_ids_that_another_sender_used_up_are_not_taken_for_applied(node, t
 
 
 def test_forgotten_batches_are_proved_by_later_ones_and_the_named_epoch_has_them(node):
+    node.keep_little()
     node.finish()
     node.load(node.write("a.csv", "from,to,sum\n1,2,550000\n"))
     for _ in range(EPOCHS_THAT_FORGET):

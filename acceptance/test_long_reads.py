@@ -4,6 +4,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 from cluster import PROGRAM, Cluster, eventually
@@ -97,6 +98,35 @@ def test_a_paged_read_keeps_its_epoch_when_all_nodes_restart(start_cluster: Star
     path = f"/v1/rings/1/members?epoch={finish(client)}&limit=1"
     path += f"&after={client.get(path)['next']}"
     finish(client, age)
+    cluster.kill(0)
+    cluster.start(0)
+    finish(client, 80)
+    assert client.get(path)["members"] == ["2"]
+
+
+# Every write to a file's given place takes 50 ms.
+SLOW_WRITES = """
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite64(int file, const void *bytes, size_t count, off_t at) {
+    usleep(50000);
+    return syscall(SYS_pwrite64, file, bytes, count, at);
+}
+"""
+
+
+def test_a_paged_read_keeps_its_epoch_when_all_nodes_die_just_after_its_first_page(
+    start_cluster: Start, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    library = tmp_path / "slow.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"], input=SLOW_WRITES, text=True, check=True)
+    with monkeypatch.context() as patch:
+        patch.setenv("LD_PRELOAD", str(library))
+        cluster = start_cluster(nodes=1, keep="0s")
+    client = cluster.client()
+    client.send([(1, 2, 1)])
+    path = f"/v1/rings/1/members?epoch={finish(client)}&limit=1"
+    path += f"&after={client.get(path)['next']}"
     cluster.kill(0)
     cluster.start(0)
     finish(client, 80)

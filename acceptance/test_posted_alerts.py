@@ -183,6 +183,34 @@ def test_a_load_that_never_ends_is_named_as_a_gap_while_it_lasts(sites, receiver
     assert told["gap"] == {"first": first, "last": told["epoch"] - 1, "expired": False}
 
 
+def test_a_sender_of_one_input_cannot_have_the_others_alerts_left_out(start_cluster, receiver, post):
+    cluster = start_cluster(nodes=1, secure=True)
+    client, narrow = cluster.client(), cluster.client("admin").tokens.add("till", send="sightings")
+    pool = urllib3.PoolManager(ca_certs=str(cluster.folder / "ca.pem"))
+
+    def mark(token, name, version, value):
+        url = f"https://{cluster.addresses[0]}/v1/bookmarks?name=loading-{name}&version={version}&value={value}"
+        assert pool.request("POST", url, headers={"authorization": f"Bearer {token}"}).status == 200
+
+    def flag(epoch):
+        client.send([(epoch, True)], input="flags")
+        announce(client, epoch)
+        assert client.wait_for(epoch).loading
+
+    mark(narrow, "for-good@sightings", 1, "x")
+    flag(0)
+    mark(cluster.token("write"), "true@sightings", 1, "x")
+    flag(1)
+    # Nor can it prolong another's load.
+    mark(narrow, "true@sightings", 2, "y")
+    flag(2)
+    flag(3)
+    access = ["--ca", cluster.folder / "ca.pem", "--token-file", cluster.folder / "read.token"]
+    assert post(cluster, "--skip-loading", "--from", "0", "--count", "4", *access).wait(60) == 0
+    gap = {"first": 1, "last": 2, "expired": False}
+    assert [(it["epoch"], it.get("gap")) for it in receiver.taken] == [(0, None), (3, gap), (3, None)]
+
+
 def test_it_stops_at_a_restore_that_takes_back_an_epoch_of_which_it_has_posted_some(sites, folder, receiver, post):
     old = sites(nodes=1)
     [saved] = old.pass_epochs(1)

@@ -78,7 +78,7 @@ def test_refused_and_unknown_are_told_apart(start_cluster):
 
 
 def test_clients_use_up_no_names_and_outlive_their_sessions(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster(keep="0s")
     client = cluster.client()
     client.send([(1, 2, 1)], batch_id=("lasting", 0))
     for sender in [client] + [cluster.client() for _ in range(5)]:

@@ -64,7 +64,7 @@ def test_a_batch_without_a_reply_is_unknown_through_an_outage_and_then_counts_on
 
 
 def test_a_batch_that_is_repeated_once_its_id_is_forgotten_counts_once(start_cluster):
-    cluster, counted, is_first = start_cluster(), [], threading.Lock()
+    cluster, counted, is_first = start_cluster(keep="0s"), [], threading.Lock()
 
     def repeat_late(forward):
         if is_first.acquire(blocking=False):

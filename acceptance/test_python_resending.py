@@ -121,7 +121,7 @@ def test_an_acknowledgement_that_cannot_be_read_is_unknown(node):
 
 
 def test_a_session_is_left_before_the_closes_of_others_end_it(start_cluster):
-    cluster = start_cluster()
+    cluster = start_cluster(keep="0s")
     client, closer = cluster.client(), cluster.client()
     client.send(ROWS)
     # However long the closes take, it is their number that must be noticed.

@@ -177,7 +177,7 @@ def cluster(start_cluster, monkeypatch):
     """A node, for which any table is large, and has pieces of ten rows."""
     monkeypatch.setattr(_tables, "LARGEST_BATCH_BYTES", 0)
     monkeypatch.setattr(_tables, "PIECE_ROWS", 10)
-    return start_cluster(nodes=1)
+    return start_cluster(nodes=1, keep="0s")
 
 
 def table(accounts=range(1, 51)):

@@ -59,7 +59,7 @@ def test_a_large_table_is_split_and_one_bad_row_refuses_all_of_it(start_cluster)
 def test_a_large_table_that_breaks_off_is_applied_once_however_late_it_is_resent(
     start_cluster, monkeypatch
 ):
-    cluster = start_cluster()
+    cluster = start_cluster(keep="0s")
     client, batches = cluster.client(), iter(range(5))
     put = client._nodes.put
 

@@ -28,6 +28,15 @@ def ahead(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Path:
     return tmp_path / "ahead"
 
 
+def reboot(site: Site, change_clocks: Callable[[], object]) -> None:
+    """Starts the nodes as after a reboot of their machines, when nothing can tell a leap from an outage."""
+    site.stop()
+    change_clocks()
+    for note in site.folder.glob("data-*/tidewater-clock"):
+        note.write_text(note.read_text().replace('"boot":"', '"boot":"earlier than '))
+    site.start_all()
+
+
 def sighted(client: tidewater.Client) -> set[str]:
     epoch = client.wait_for(client.status()["open_epoch"]).epoch
     table = client.export("sightings", epoch).to_pylist()
@@ -57,10 +66,7 @@ def test_sightings_that_a_false_leap_has_lapsed_come_back_through_kills(
     assert sighted(client) >= {"10", "20", "40"}
     assert "did not close ahead" in set_back(site).stderr
 
-    # Nothing can tell this from an outage of a year.
-    site.stop()
-    ahead.touch()
-    site.start_all()
+    reboot(site, ahead.touch)
     assert sighted(client) == {"40"} and client.ring(name(70)).size == 1
     sight(50, hours=1)
     client.send([(name(20), name(21))], input="unlinks")
@@ -71,9 +77,7 @@ def test_sightings_that_a_false_leap_has_lapsed_come_back_through_kills(
     site.kill(leader := site.status()["leader"])
     site.start(leader)
 
-    site.stop()
-    ahead.unlink()
-    site.start_all()
+    reboot(site, ahead.unlink)
     eventually(lambda: "set-time-back" in (site.status()["warning"] or ""), seconds=30)
     done = set_back(site)
     assert done.returncode == 0, done.stderr
@@ -107,13 +111,8 @@ def test_the_time_is_not_set_back_unasked_once_a_link_has_outlasted_the_leap_and
         client.close(epoch := client.status()["open_epoch"])
         return client.wait_for(epoch).closed_at
 
-    def restart(change_clocks: Callable[[], object]) -> None:
-        site.stop()
-        change_clocks()
-        site.start_all()
-
     close()
-    restart(ahead.touch)
+    reboot(site, ahead.touch)
     until = eventually(lambda: (now := close()).year > datetime.now(timezone.utc).year and now) + timedelta(seconds=2)
     if kind == "summed":
         client.send([(1, 2, 1)])
@@ -128,7 +127,7 @@ def test_the_time_is_not_set_back_unasked_once_a_link_has_outlasted_the_leap_and
         client.send([(1, 2, until)], input="sightings")
     close()
 
-    restart(ahead.unlink)
+    reboot(site, ahead.unlink)
     eventually(lambda: "set-time-back" in (site.status()["warning"] or ""), seconds=30)
     done = set_back(site)
     if kind == "renewed":
@@ -136,6 +135,25 @@ def test_the_time_is_not_set_back_unasked_once_a_link_has_outlasted_the_leap_and
     else:
         assert f"is not set back, since sightings and keyed links that lapse before {until:%FT%T}" in done.stderr
         assert set_back(site, "--allow-loss").returncode == 0
+
+    # What was lost then is no reason to refuse after a second leap, which loses nothing.
+    if kind == "sighting":
+        reboot(site, ahead.touch)
+        eventually(lambda: close() >= until)
+        reboot(site, ahead.unlink)
+        eventually(lambda: "set-time-back" in (site.status()["warning"] or ""), seconds=30)
+        assert (done := set_back(site)).returncode == 0, done.stderr
+
+
+def test_a_leap_while_every_node_is_down_lapses_nothing_if_the_machines_have_run_on(sites: Sites, ahead: Path) -> None:
+    site = sites(epoch_every="50ms")
+    site.client().send([(10, 11, datetime.now(timezone.utc) + timedelta(hours=1))], input="sightings")
+    eventually(lambda: len(list(site.folder.glob("data-*/tidewater-clock"))) == 3)
+    site.stop()
+    ahead.touch()
+    site.start_all()
+    assert sighted(site.client()) == {"10"}
+    assert "leapt ahead" in site.status()["warning"]
 
 
 def test_only_an_administrator_sets_the_time_back(sites: Sites) -> None:
@@ -155,9 +173,7 @@ def test_what_a_leap_has_lapsed_is_given_up_if_input_is_refused_for_memory(
     site = sites(nodes=1, epoch_every="200ms")
     site.client().send([(10, 11, datetime.now(timezone.utc) + timedelta(hours=1))], input="sightings")
     assert sighted(site.client()) == {"10"}
-    site.stop()
-    ahead.touch()
-    site.start_all()
+    reboot(site, ahead.touch)
     assert sighted(site.client()) == set()
 
     sequences = itertools.count(1)
@@ -171,10 +187,8 @@ def test_what_a_leap_has_lapsed_is_given_up_if_input_is_refused_for_memory(
 
     eventually(fill)
     site.client().wait_for(site.status()["open_epoch"] + 1)
-    site.stop()
-    ahead.unlink()
     monkeypatch.delenv("TIDEWATER_MEMORY")
-    site.start_all()
+    reboot(site, ahead.unlink)
     eventually(lambda: "no longer kept" in set_back(site).stderr)
     assert set_back(site, "--allow-loss").returncode == 0
     assert sighted(site.client()) == set()
@@ -201,3 +215,16 @@ def test_a_restore_by_time_passes_a_leap_though_no_backup_has_followed_it(
     for later in set(folder.glob("*/backups/*")) - before[1]:
         later.unlink()
     sites(nodes=1, empty=True).restore(folder.as_uri(), wanted, at=time_of(wanted, milliseconds=1))
+
+
+def test_a_restore_by_time_passes_over_a_first_backup_of_a_leap(sites: Sites, ahead: Path, folder: Path) -> None:
+    site = sites(nodes=1)
+    site.pass_epochs(1)
+    reboot(site, ahead.touch)
+    site.pass_epochs(1)
+    reboot(site, ahead.unlink)
+    site.back_up(folder.as_uri())
+    eventually(lambda: set_back(site).returncode == 0)
+    [wanted] = site.pass_epochs(1)
+    site.back_up(folder.as_uri())
+    sites(nodes=1, empty=True).restore(folder.as_uri(), wanted, at=time_of(wanted))

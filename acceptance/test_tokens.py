@@ -359,8 +359,6 @@ def test_a_token_from_init_owns_its_producers_until_one_is_handed_over(cluster, 
     def send(token, producer, node):
         return reply(cluster, token, "PUT", f"/v1/inputs/links/batches/{producer}/1", LINKS, node).status
 
-    # Such a token owns producers only once the first build has passed its trial, and the format has risen.
-    eventually(lambda: all(reply(cluster, "", "GET", "/readyz", node=it).status == 200 for it in range(3)))
     for producer in ("nightly", "weekly", "yearly"):
         cluster.client(role).send([(1, 2, 1)], batch_id=(producer, 0))
     tokens = cluster.client("admin").tokens

@@ -36,4 +36,4 @@ format has not risen, closes are held as before. A step back of most clocks is s
 
 After a true leap, as when every machine was suspended, sightings lapse late until an operator confirms it. `status`
 warns meanwhile. No close is forecast while the clocks are in doubt, which adds a round to each epoch in a large
-cluster. A leap while every node is down is still believed: nothing tells it from an outage.
+cluster. A leap while every machine is off is [still believed](bugs/a-leap-passed-for-an-outage.md).

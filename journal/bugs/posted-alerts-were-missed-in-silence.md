@@ -18,7 +18,7 @@ subscription that is meant for another cluster.
 `502` for a second, and an alert lost its evidence for good.
 
 **Not chosen.** To keep senders from marking a load would break `load` with only its input's right, and a sender can as
-well begin a real one. So a sender can still have `--skip-loading` leave epochs out, but not unannounced.
+well begin a real one. [A later fix](a-narrow-token-could-silence-alerts.md) has `--skip-loading` pass over such marks.
 
 **Cost.** One more synced write of the progress file in each epoch that has alerts.
 

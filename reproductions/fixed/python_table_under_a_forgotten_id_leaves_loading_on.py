@@ -6,7 +6,9 @@ None of its rows is applied, so the call should clear the mark that it set, as i
 `--control` sends it while the id is remembered.
 """
 
-from contextlib import suppress
+from contextlib import ExitStack, suppress
+from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import numpy
 import pyarrow
@@ -15,7 +17,12 @@ from harness import verdict
 
 accounts = numpy.arange(1_500_000) % 1000
 table = pyarrow.table({"from": accounts, "to": accounts + 1000, "delta": numpy.ones_like(accounts)})
-with one_node() as client:
+with TemporaryDirectory() as folder, ExitStack() as stack:
+    with one_node(folder=folder):
+        # Or ids would last five minutes.
+        settings = Path(folder) / "cluster.toml"
+        settings.write_text('keep = "0s"\n' + settings.read_text())
+    client = stack.enter_context(one_node(folder=folder))
     client.send(table, batch_id=("import", 1))
     for _ in range(1 if IS_CONTROL else 330):
         epoch = finish(client)

@@ -43,6 +43,9 @@ pub struct Announcement {
     /// Whether a `load` was unfinished when the epoch closed, so that the output may hold part of it.
     #[serde(default)]
     pub loading: bool,
+    /// Whether it is `loading` only on the word of tokens that may not send to every input.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub narrow_load: bool,
 }
 
 impl Announcement {

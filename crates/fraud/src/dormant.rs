@@ -27,10 +27,11 @@ const AT_A_TIME: usize = 1024;
 /// The first format whose checkpoints may hold what is [`Missed`].
 const FORGETTING_NOTED_SINCE_FORMAT: u32 = 20;
 
-/// The latest `until` that has passed on one worker after a leap, and that no dormant row keeps.
+/// The latest `until` that has passed on one worker after a leap, and that no dormant row keeps. With it is the last
+/// epoch in which any did.
 #[derive(Clone)]
 pub struct Missed {
-    latest: State<(), Timestamp>,
+    latest: State<(), (Timestamp, u64)>,
     is_noted: Arc<dyn Fn(Epoch) -> bool + Send + Sync>,
 }
 
@@ -158,17 +159,22 @@ impl Missed {
     pub fn new(scope: &Scope) -> Self {
         let (latest, has_format) =
             (scope.local("forgotten in a leap"), scope.has_format(FORGETTING_NOTED_SINCE_FORMAT));
-        let asked: State<(), Timestamp> = latest.clone();
-        scope.answer(Scope::FORGOTTEN, move |_, (): ()| asked.lock().get(&()).map(|it| it.0));
+        let asked: State<(), (Timestamp, u64)> = latest.clone();
+        scope.answer(Scope::FORGOTTEN, move |_, since: Epoch| {
+            asked.lock().get(&()).filter(|it| it.1 >= since.0).map(|it| it.0.0)
+        });
         Self { latest, is_noted: Arc::new(has_format) }
     }
 
     /// Takes word that a link which lasts `until` then has gone for good, in an `epoch` that closed `now`.
     fn note(&self, until: Timestamp, (epoch, now): (Epoch, Timestamp)) {
         let mut latest = self.latest.lock();
+        let old = latest.get(&()).copied();
         // One that is still to come is of a leap that has been undone.
-        if latest.get(&()).is_none_or(|&it| it < until || it > now) && (self.is_noted)(epoch) {
-            latest.insert((), until);
+        let kept = old.map(|it| it.0).filter(|&it| it <= now);
+        let new = (kept.unwrap_or(until).max(until), old.map_or(0, |it| it.1).max(epoch.0));
+        if old != Some(new) && (self.is_noted)(epoch) {
+            latest.insert((), new);
         }
     }
 }

@@ -4,6 +4,7 @@
 //! a client is waiting for never includes a checkpoint. No write is reported done before its sync.
 
 mod ballast;
+mod clock_note;
 mod cold_file;
 mod extents;
 mod files;
@@ -39,6 +40,7 @@ use tidewater_ledger::{
     BlobId, DiskError, DiskId, DiskRequest, DiskResult, Ledger, LogKey, Stored, Urgency, YIELDED,
 };
 
+pub(crate) use self::clock_note::ClockNote;
 use self::cold_file::{ColdFile, ColdUse};
 pub(crate) use self::files::SETTINGS;
 use self::files::{RESERVE_BYTES, is_full};

@@ -8,6 +8,7 @@ mod limits;
 mod rhythm;
 mod view;
 
+use std::cell::Cell;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -21,10 +22,15 @@ use self::admission::Admission;
 pub(crate) use self::admission::Turn;
 pub(crate) use self::limits::{Limits, MAX_BODY_BYTES, overloaded};
 pub(crate) use self::view::{Health, View};
-use crate::events::Events;
+use crate::events::{Event, Events};
 use crate::problem::Problem;
 use crate::quick_reads::QuickReads;
 use crate::timings::DOUBT_TIMEOUT;
+
+tokio::task_local! {
+    /// The epoch that the request in hand has had held.
+    static HELD: Cell<Option<Epoch>>;
+}
 
 pub(crate) struct Gateway {
     pub(crate) events: Events,
@@ -91,6 +97,30 @@ impl Gateway {
             Some(doubt) = doubt => doubt.to_string(),
         };
         Err(Problem::unavailable(why))
+    }
+
+    /// Has every node keep `epoch` for a while.
+    pub(crate) fn hold(&self, epoch: Epoch) {
+        self.events.send(Event::Hold(epoch));
+        HELD.try_with(|it| it.set(Some(epoch))).ok();
+    }
+
+    /// Makes a `reply`, and waits until the log has any epoch that it holds, so that the next page outlasts a stop of
+    /// all nodes. An announced epoch is read without a majority, so it does not wait for one.
+    pub(crate) async fn once_held<T>(&self, reply: impl Future<Output = T>) -> T {
+        let noting = async { (reply.await, HELD.with(Cell::get)) };
+        let (reply, held) = HELD.scope(Cell::new(None), noting).await;
+        let Some(epoch) = held else { return reply };
+        let is_lacking = || self.events.read(move |it| it.ledger().state().lacks_hold(epoch));
+        let logged = async {
+            // It follows the hold into the log.
+            let next = |node: &mut Node, now| node.ask_ledger(ledger::Ledger::catch_up, now);
+            while is_lacking().await == Some(true) && self.request(next).await.is_ok() {}
+        };
+        if self.view.borrow().health.doubt.is_none() {
+            Box::pin(self.unless_doubt_lasts(logged)).await.ok();
+        }
+        reply
     }
 
     /// Waits for `work` that needs a majority, for long enough to outlast an election.

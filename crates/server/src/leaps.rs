@@ -1,4 +1,5 @@
-//! What a job keeps in case a leap of the clocks was false must not keep input out.
+//! A node's chores about leaps of the clocks. Its next run must be able to see one, and what a job keeps in case one
+//! was false must not keep input out.
 
 use std::sync::Arc;
 use std::time::Instant;
@@ -8,8 +9,17 @@ use tidewater_ledger::{Ledger, TimeStep};
 use tokio::time::sleep;
 use tracing::warn;
 
+use crate::disk::ClockNote;
 use crate::gateway::{Gateway, View};
-use crate::timings::{END_OF_A_SHORTAGE, SHORTAGE_ENDS_LEAP_AFTER};
+use crate::timings::{END_OF_A_SHORTAGE, NOTE_CLOCK_EVERY, SHORTAGE_ENDS_LEAP_AFTER};
+
+/// Keeps the `note` up to date, for as long as the node runs.
+pub(crate) async fn keep_note(mut note: ClockNote, gateway: Arc<Gateway>) {
+    while let Some(memory) = gateway.events.read(|node| node.ledger().clock_memory()).await {
+        note.update(memory).await;
+        sleep(NOTE_CLOCK_EVERY).await;
+    }
+}
 
 /// When the latest shortage was first seen, and last.
 #[derive(Default)]

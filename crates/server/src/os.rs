@@ -1,6 +1,7 @@
 //! What a node asks of the operating system, besides plain files and connected sockets. Nothing here
 //! decides anything, and a system that cannot answer gives a harmless default.
 
+mod boot;
 mod counters;
 mod cpu;
 mod descriptors;
@@ -14,6 +15,7 @@ mod snapshots;
 mod steal;
 mod writeback;
 
+pub(crate) use self::boot::{boot, since_boot};
 pub(crate) use self::cpu::{cpu_demand, take_wait_for_core, thread_cpu_micros};
 pub(crate) use self::descriptors::ConnectionLimits;
 pub use self::descriptors::allow_many_connections;

@@ -43,6 +43,9 @@ pub struct Problem {
     /// Whether only another node can answer, however long this one tries.
     #[serde(skip)]
     pub(crate) is_misdirected: bool,
+    /// Whether the workers moved in the middle of a read, so that it can begin again at once.
+    #[serde(skip)]
+    pub(crate) is_superseded: bool,
 }
 
 /// The kind of problem, for a program.
@@ -124,6 +127,7 @@ impl Problem {
             column,
             is_early,
             is_misdirected,
+            is_superseded: false,
         }
     }
 
@@ -271,7 +275,13 @@ impl From<Failure> for Problem {
             )
         );
         let is_misdirected = matches!(failure, Failure::OtherBuild | Failure::WrongBuild(_));
-        Problem { is_early, is_misdirected, ..Problem::new(code, failure.to_string()) }
+        let is_superseded = matches!(failure, Failure::Superseded);
+        Problem {
+            is_early,
+            is_misdirected,
+            is_superseded,
+            ..Problem::new(code, failure.to_string())
+        }
     }
 }
 

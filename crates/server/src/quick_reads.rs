@@ -20,6 +20,7 @@ use bytes::Bytes;
 use parking_lot::{Mutex, RwLock};
 use tidewater_cluster::{Bearings, Message, Node, NodeId, QuickQuestion, Round, Share, ShareReply};
 use tidewater_progress::{Epoch, Generation};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::os::Priority;
 use crate::threads::ThreadPool;
@@ -60,8 +61,8 @@ struct Switchboard {
 struct Sent {
     /// It begins at random, so that a reply to this node's last run is not taken for one to this.
     next: u64,
-    /// By number, and so oldest first, each with its deadline.
-    rounds: BTreeMap<u64, (Round, Instant, Arc<Gathering>)>,
+    /// By number, and so oldest first, each with its deadline. A round has the turn, and not its readers, who may be slow.
+    rounds: BTreeMap<u64, (Round, Instant, Arc<Gathering>, OwnedSemaphorePermit)>,
     /// The nodes that have been late, and until when they are sent no share.
     shunned: BTreeMap<NodeId, Instant>,
 }
@@ -97,7 +98,7 @@ impl QuickReads {
         let sent = Mutex::new(Sent { next: seed / 2, rounds, shunned });
         QuickReads {
             switchboard: Arc::new(Switchboard { node, links, bearings, sent, waiting_bytes }),
-            pool: ThreadPool::spawn("quick-reads", threads, Priority::Prompt),
+            pool: ThreadPool::spawn("quick-reads", threads, Priority::Prompt).watched(),
         }
     }
 
@@ -108,7 +109,7 @@ impl QuickReads {
         let (mut sent, now) = (sent.lock(), Instant::now());
         sent.shunned.retain(|_, until| now < *until);
         while let Some(oldest) = sent.rounds.first_entry().filter(|it| it.get().1 <= now) {
-            let (round, _, gathering) = oldest.remove();
+            let (round, _, gathering, _) = oldest.remove();
             sent.shunned.extend(round.awaited().map(|it| (it, now + SHUN_AFTER_LATE_ROUND)));
             gathering.end(None);
         }
@@ -122,7 +123,7 @@ impl QuickReads {
     /// Puts `questions` in one round with any others that their reader has at this moment. See [`Bearings::deal`].
     pub(crate) async fn ask(
         &self,
-        next: &NextRound,
+        (next, turns): (&NextRound, &Arc<Semaphore>),
         (epoch, as_latest): (Epoch, bool),
         named: Option<Generation>,
         questions: Vec<QuickQuestion>,
@@ -130,7 +131,7 @@ impl QuickReads {
         let (gathering, places) = next.join(questions)?;
         tokio::task::yield_now().await;
         if let Some(questions) = gathering.close()
-            && self.send(&gathering, (epoch, as_latest), named, questions).is_none()
+            && self.send((&gathering, turns), (epoch, as_latest), named, questions).is_none()
         {
             gathering.end(None);
         }
@@ -139,19 +140,20 @@ impl QuickReads {
 
     fn send(
         &self,
-        gathering: &Arc<Gathering>,
+        (gathering, turns): (&Arc<Gathering>, &Arc<Semaphore>),
         epoch: (Epoch, bool),
         named: Option<Generation>,
         questions: Vec<QuickQuestion>,
     ) -> Option<()> {
         let Switchboard { node, links, bearings, sent, .. } = &*self.switchboard;
+        let turn = turns.clone().try_acquire_owned().ok()?;
         let shunned = sent.lock().shunned.clone();
         let is_linked = |it| !shunned.contains_key(&it) && (it == *node || links.is_up(it));
         let (round, mut shares) = bearings.read().deal(epoch, named, questions, is_linked)?;
         let number = {
             let mut sent = sent.lock();
             let number = sent.next;
-            sent.rounds.insert(number, (round, Instant::now() + ROUND_TIMEOUT, gathering.clone()));
+            sent.rounds.insert(number, (round, Instant::now() + ROUND_TIMEOUT, gathering.clone(), turn));
             sent.next += 1;
             number
         };
@@ -213,7 +215,7 @@ impl Switchboard {
         let is_over =
             |it: &mut Round| it.hear(from, reply) || self.bearings.read().is_satisfied(it);
         if sent.rounds.get_mut(&number).map(|it| &mut it.0).is_some_and(is_over) {
-            let (round, _, gathering) = sent.rounds.remove(&number).expect("it was just seen");
+            let (round, _, gathering, _) = sent.rounds.remove(&number).expect("it was just seen");
             drop(sent);
             let outcome = self.bearings.read().conclude(round);
             gathering.end(outcome);

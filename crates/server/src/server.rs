@@ -20,7 +20,7 @@ use crate::archive::{ArchiveTasks, Restorer};
 use crate::control::Control;
 use crate::control_trace::ControlTrace;
 use crate::cpu_watch::CpuWatch;
-use crate::disk::{Disk, MovesToRestored, Owner, Staged};
+use crate::disk::{ClockNote, Disk, MovesToRestored, Owner, Staged};
 use crate::engine_runner::EngineRunner;
 use crate::events::{Event, Events};
 use crate::gateway::Gateway;
@@ -220,7 +220,7 @@ impl Parts {
             .with_recorder(recorder.clone());
         let transport = Arc::new(transport.with_initial_nodes(config.initial_nodes()));
         let guard = MemoryGuard::new(id, memory);
-        let settings = node_settings(&job, &config, options, memory, threads)?;
+        let mut settings = node_settings(&job, &config, options, memory, threads)?;
         let (quick_threads, seed) =
             (settings.quick_answers_at_once, u64::from_le_bytes(random_bytes()));
         let quick_reads = Arc::new(QuickReads::spawn(id, transport.clone(), quick_threads, seed));
@@ -241,15 +241,18 @@ impl Parts {
             staged.clone(),
             transport.clone(),
         ));
+        let started = Instant::now();
+        let clock_note = ClockNote::new(&options.data, started);
+        settings.ledger.clock_memory = clock_note.read().unwrap_or_default();
         let control = Control {
             node: build_node(&job, settings, stored, &runner, &disk)?,
-            started: Instant::now(),
+            started,
             events: events.clone(),
             transport: transport.clone(),
             runner,
             urgent: ThreadPool::spawn("urgent", threads.min(16) + 2, Priority::Prompt),
             background: ThreadPool::spawn("background", threads, Priority::Background),
-            reads: ThreadPool::spawn("reads", read_threads, Priority::Prompt),
+            reads: ThreadPool::spawn("reads", read_threads, Priority::Prompt).watched(),
             quick_reads: quick_reads.clone(),
             state: ThreadPool::spawn("state", threads, Priority::Background),
             disk,
@@ -305,6 +308,7 @@ impl Parts {
         let inputs = Vec::from_iter(job.inputs.keys().cloned());
         let keyring = (config.tokens.as_ref().zip(tls.as_ref()))
             .map(|(hashes, tls)| Keyring::new(hashes, &inputs, tls.authority, gateway.clone()));
+        clients.spawn(crate::leaps::keep_note(clock_note, gateway.clone()));
         clients.spawn(crate::leaps::forget_when_short_of_memory(gateway.clone()));
         let api = Arc::new(Api {
             keyring: keyring.map(Arc::new),
@@ -393,6 +397,7 @@ fn node_settings(
         (0..).zip(&config.nodes).filter(|(_, it)| it.removed).map(|(id, _)| NodeId(id)).collect();
     settings.ledger.committed = config.committed.map(|it| it.0);
     settings.upgrades = options.upgrades;
+    settings.answers_alike_since = job.answers_alike_since;
     settings.replicas = config.replicas;
     let zones = (0..).map(NodeId).zip(&config.nodes);
     settings.zones =

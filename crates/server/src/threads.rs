@@ -2,7 +2,10 @@
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::mpsc::{self, RecvTimeoutError};
 use std::thread::{self, JoinHandle};
 
 use parking_lot::{Condvar, Mutex};
@@ -10,6 +13,7 @@ use tidewater_dataflow::catch_job_panic;
 use tidewater_pool::chore;
 
 use crate::os::Priority;
+use crate::timings::IDLE_THREAD_HAS_HUNG_AFTER;
 
 type Task = Box<dyn FnOnce() + Send>;
 
@@ -17,23 +21,47 @@ type Task = Box<dyn FnOnce() + Send>;
 pub(crate) struct ThreadPool {
     queue: Arc<Queue>,
     threads: Vec<JoinHandle<()>>,
+    /// Dropping it ends the watch.
+    watch: Option<mpsc::Sender<()>>,
 }
 
 struct Queue {
     /// `None` once the pool has been dropped.
     waiting: Mutex<Option<VecDeque<Task>>>,
     changed: Condvar,
+    name: String,
+    priority: Priority,
+    /// How many tasks have been taken, and how many of those have ended.
+    taken: AtomicU64,
+    ended: AtomicU64,
 }
 
 impl ThreadPool {
     pub(crate) fn spawn(name: &str, threads: usize, priority: Priority) -> ThreadPool {
         let waiting = Mutex::new(Some(VecDeque::new()));
-        let queue = Arc::new(Queue { waiting, changed: Condvar::new() });
-        let member = |_| {
-            let queue = queue.clone();
-            spawn(name, priority, move || std::iter::from_fn(|| queue.next()).for_each(|it| it()))
-        };
-        ThreadPool { threads: (0..threads).map(member).collect(), queue }
+        let (name, (changed, taken, ended)) = (name.to_owned(), Default::default());
+        let queue = Arc::new(Queue { waiting, changed, name, priority, taken, ended });
+        ThreadPool { threads: (0..threads).map(|_| queue.start_thread()).collect(), queue, watch: None }
+    }
+
+    /// Starts as many threads again, once, if the idle ones have hung. Long tasks never pass for that.
+    pub(crate) fn watched(mut self) -> ThreadPool {
+        let (queue, threads, (watch, is_dropped)) = (self.queue.clone(), self.threads.len(), mpsc::channel());
+        self.watch = Some(watch);
+        spawn("pool-watch", Priority::Normal, move || {
+            let mut before = None;
+            while is_dropped.recv_timeout(IDLE_THREAD_HAS_HUNG_AFTER) == Err(RecvTimeoutError::Timeout) {
+                let taken = queue.taken.load(SeqCst);
+                let is_any_idle = taken.saturating_sub(queue.ended.load(SeqCst)) < threads as u64;
+                let is_left = is_any_idle && queue.waiting.lock().as_ref().is_some_and(|it| !it.is_empty());
+                if is_left && before == Some(taken) {
+                    tracing::warn!(pool = queue.name, "idle threads have hung, so others take their place");
+                    return (0..threads).for_each(|_| drop(queue.start_thread()));
+                }
+                before = is_left.then_some(taken);
+            }
+        });
+        self
     }
 
     pub(crate) fn add(&self, task: impl FnOnce() + Send + 'static) {
@@ -45,10 +73,21 @@ impl ThreadPool {
 }
 
 impl Queue {
+    fn start_thread(self: &Arc<Self>) -> JoinHandle<()> {
+        let queue = self.clone();
+        spawn(&self.name, self.priority, move || {
+            while let Some(task) = queue.next() {
+                task();
+                queue.ended.fetch_add(1, SeqCst);
+            }
+        })
+    }
+
     fn next(&self) -> Option<Task> {
         let mut waiting = self.waiting.lock();
         loop {
             if let Some(task) = waiting.as_mut()?.pop_front() {
+                self.taken.fetch_add(1, SeqCst);
                 return Some(task);
             }
             chore::wait(&self.changed, &mut waiting);

@@ -20,6 +20,8 @@ pub(crate) const ADMISSION_TIMEOUT: Duration = RETRY_AFTER;
 pub(crate) const ROUND_TIMEOUT: Duration = Duration::from_millis(250);
 /// For so long after that, a late node is in no round. So a lasting fault delays few look-ups twice.
 pub(crate) const SHUN_AFTER_LATE_ROUND: Duration = Duration::from_secs(3);
+/// An idle thread that has taken no task for so long, while some were waiting, has hung. A sound one looks each second.
+pub(crate) const IDLE_THREAD_HAS_HUNG_AFTER: Duration = Duration::from_secs(2);
 /// The `Retry-After` of a `429` or a `503`, which cannot be less.
 pub(crate) const RETRY_AFTER: Duration = Duration::from_secs(1);
 /// Refusals of input that are closer together than this share their lines in the log.
@@ -32,6 +34,10 @@ pub(crate) const LONGEST_HOLD: Duration = Duration::from_secs(1);
 /// For how long input is refused for memory before what a leap has lapsed is given up. The lapse itself can take
 /// memory for 20 epochs.
 pub(crate) const SHORTAGE_ENDS_LEAP_AFTER: Duration = Duration::from_secs(30);
+/// How often a node looks whether its note of the time is out of date. It asks only its own control thread.
+pub(crate) const NOTE_CLOCK_EVERY: Duration = Duration::from_millis(250);
+/// It is out of date if it is off by so much. Nodes take clocks that differ by twice that to agree.
+pub(crate) const CLOCK_NOTE_IS_WITHIN: Duration = Duration::from_millis(500);
 /// A shortage is over once no batch has been refused for so long. A producer tries the other nodes in between.
 pub(crate) const END_OF_A_SHORTAGE: Duration = Duration::from_secs(10);
 /// How long a body may keep the node waiting before others can evict it. It is well under

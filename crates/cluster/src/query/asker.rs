@@ -170,8 +170,10 @@ impl Lookup {
         }
         // The standard feed is rows that the old code stored. Any other answer is worked out anew.
         let builds = cx.state().builds();
-        let since =
-            if is_stored_feed(&self.ask.name) { builds.feed_since } else { builds.job_since };
+        let since = match is_stored_feed(&self.ask.name) {
+            true => builds.feed_since,
+            false => cx.state().first_answered(cx.config.answers_alike_since),
+        };
         // During a rollout, each build answers for the epochs that it has announced.
         let is_for_shadows = builds.is_left_to_shadows(self.ask.epoch);
         if cx.stands_aside() {

@@ -138,7 +138,7 @@ impl Bearings {
             self.membership = Some(membership.clone());
         }
         let recent = Epoch(state.unannounced().0.saturating_sub(QUICK_EPOCHS));
-        self.epochs = recent.max(builds.job_since).max(builds.feed_since)..cx.untold();
+        self.epochs = recent.max(state.first_answered(cx.config.answers_alike_since))..cx.untold();
         self.follow_replicas(cx, announcer);
         self.detoured.clear();
         self.detoured.extend(detoured);

@@ -39,9 +39,9 @@ pub struct Stream<T> {
 impl Scope {
     /// What the name of an [answer by key](Scope::answer_by_key) is made to end with.
     pub const BY_KEY: &str = ", by key";
-    /// The name of an [answer](Scope::answer) from `()` to an `Option<i64>`: the latest time beyond the
-    /// [skipped](Scope::skipped_time) ones at which something has expired for good. The time is not set back to before
-    /// that unasked. A job that does not give it has forgotten nothing.
+    /// The name of an [answer](Scope::answer) from an epoch to an `Option<i64>`: the latest time beyond the
+    /// [skipped](Scope::skipped_time) ones at which something has expired for good, in that epoch or since. The time is
+    /// not set back to before that unasked. A job that does not give it has forgotten nothing.
     pub const FORGOTTEN: &str = "latest time forgotten";
 
     /// Calls `dataflow` for one worker, and returns what it built.

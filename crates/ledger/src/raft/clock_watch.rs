@@ -5,8 +5,8 @@
 //! [that](super::clocks) instead.
 //!
 //! A node tells the leader if its clock has lately fallen behind what it expects. It also tells what that is,
-//! for a leader that has just started. But after a restart of all nodes, a leap cannot be told from the time
-//! for which they were down.
+//! for a leader that has just started. A node's next run [takes that up](ClockWatch::resuming), if the machine has run on.
+//! But after a reboot of all machines, a leap cannot be told from the time for which they were down.
 
 use std::time::Duration;
 
@@ -44,6 +44,8 @@ pub(crate) struct ClockWatch {
     has_seen_vouched: bool,
     /// Whether this run has seen the log take any time for the present, even one slow clock's.
     has_seen_time: bool,
+    /// Whether it has resumed, and has yet to apply an entry of this run. The old ones say nothing of the present.
+    is_replaying: bool,
     /// The state's doubt, and for how long it has lasted.
     logged: Option<(ClockDoubt, Duration)>,
     /// What the clocks read when that was logged.
@@ -61,6 +63,31 @@ pub(crate) struct ClockWatch {
 }
 
 impl ClockWatch {
+    /// With an earlier run's [`memory`](Self::memory), the node goes on as if it had only been paused.
+    pub fn resuming(memory: [Option<Timestamp>; 3]) -> Self {
+        let [shown, before_leap, before_step] = memory.map(|it| Some((it?, Duration::ZERO)));
+        let knows = shown.is_some();
+        Self {
+            reached: shown,
+            shown,
+            before_leap,
+            before_step,
+            is_fresh: knows,
+            has_seen_vouched: knows,
+            has_seen_time: knows,
+            is_replaying: knows,
+            ..Self::default()
+        }
+    }
+
+    /// Its times, as of when the monotonic clock read zero. There are none until a majority has vouched for the present.
+    pub fn memory(&self) -> [Option<Timestamp>; 3] {
+        [self.shown, self.before_leap, self.before_step].map(|it| {
+            let (time, at) = it.filter(|_| self.is_fresh && self.has_seen_vouched)?;
+            Some(Timestamp(time.0.saturating_sub(at.as_millis() as i64)))
+        })
+    }
+
     /// Takes what has been applied. It `is_caught_up` if it has an entry that is newer than this run.
     pub fn observe(
         &mut self,
@@ -82,12 +109,14 @@ impl ClockWatch {
             Some((ClockDoubt::Leapt(time) | ClockDoubt::Behind(time), _)) => Some(time),
             Some((ClockDoubt::SetBack(_), _)) | None => state.time(),
         };
-        if let Some((ClockDoubt::Leapt(time), _)) = self.logged {
+        self.is_replaying &= !is_caught_up;
+        if let Some((ClockDoubt::Leapt(time), _)) = self.logged.filter(|_| !self.is_replaying) {
             self.before_leap = Some((time, now));
         }
         let reached = trusted.max(last_close);
         // An early time may only have been applied late. If this node's clock shows it too, most were set back.
-        let own = own.map(|it| it.time + now.saturating_sub(it.taken));
+        let own =
+            own.filter(|_| !self.is_replaying).map(|it| it.time + now.saturating_sub(it.taken));
         let is_present = own.zip(trusted).is_some_and(|(own, time)| {
             Duration::from_millis(own.0.abs_diff(time.0)) < CLOCKS_DOUBTED_BEYOND / 2
         });
@@ -124,7 +153,9 @@ impl ClockWatch {
     /// What this node, whose clock has that reading, has to tell a leader.
     pub fn report(&mut self, own: Reading, now: Duration) -> ClockReport {
         let shown = run_on((own.time, own.taken), now);
-        let expected = self.shown.map(|it| run_on(it, now));
+        // A leader that has restarted since the step does not know that this undoes it.
+        let from = if self.undoes_a_step(shown, now) { self.before_step } else { self.shown };
+        let expected = from.map(|it| run_on(it, now));
         let is_set_right = self.before_leap.map(|it| run_on(it, now)).is_some_and(|right| {
             right.since(shown) <= CLOCK_SET_BACK_BEYOND
                 && shown.since(right) <= CLOCKS_DOUBTED_BEYOND

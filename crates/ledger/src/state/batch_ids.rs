@@ -15,6 +15,8 @@
 //! those which only the lost disks knew of. So it has a number of its own, for the sessions that have
 //! its id in their names, and keeps any other session like an ordinary name.
 
+pub(super) mod ages;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 

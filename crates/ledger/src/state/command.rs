@@ -224,6 +224,11 @@ pub(crate) enum Action {
     // 60 to 69: admission.
     MoveTimeLimit(super::time_limit::MoveTimeLimit) = 60,
     // 72 to 79: tokens.
+    /// A `SetBookmarkSince` by a [narrow](super::owners::narrow_loads) token.
+    SetBookmarkNarrowly {
+        bookmark: Bookmark,
+        deletions: u64,
+    } = 72,
 
     // 80 to 89: topology and health.
     Rearrange(super::arrangement::Rearrange) = 80,

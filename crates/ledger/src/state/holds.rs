@@ -18,6 +18,10 @@ impl Holds {
         self.0.insert(epoch, tick);
     }
 
+    pub fn has(&self, epoch: Epoch) -> bool {
+        self.0.contains_key(&epoch)
+    }
+
     pub fn is_due(&self, epoch: Epoch, tick: u64) -> bool {
         self.0.get(&epoch).is_none_or(|renewed| tick >= renewed + HOLD_RENEWAL_TICKS)
     }

@@ -85,6 +85,10 @@ impl Leaps {
         self.set_back = Some((epoch, tick));
     }
 
+    pub fn last_set_back(&self) -> Option<Epoch> {
+        self.set_back.map(|it| it.0)
+    }
+
     pub fn follow_announcements(&mut self, unannounced: Epoch, tick: u64) {
         self.set_back.iter_mut().filter(|it| unannounced <= it.0).for_each(|it| it.1 = tick);
     }

@@ -3,6 +3,8 @@
 //! A producer is the first sender's. An owner is a token's name, less any number at its end, so that
 //! `feed-2` can replace `feed` while both are in force.
 
+pub(crate) mod narrow_loads;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};

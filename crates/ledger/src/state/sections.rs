@@ -22,6 +22,7 @@ crate::sections! {
         60 => time_limit: Option<crate::Timestamp>,
 
         // 72 to 79: tokens.
+        72 => narrow_loads: super::owners::narrow_loads::NarrowLoads,
 
         // 80 to 89: topology and health.
         80 => arrangement: super::arrangement::Arrangement,
@@ -30,6 +31,9 @@ crate::sections! {
         // 90 to 99: sources and keys.
 
         // 100 to 109: views.
+
+        // 110 to 126: others.
+        124 => id_ages: super::batch_ids::ages::IdAges,
 
         // How many of the rehearsed format's commands have been applied.
         #[cfg(feature = "planted-bugs")]

@@ -9,8 +9,10 @@ use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation};
 
 use super::backups::{KeptBackup, Pins};
+use super::batch_ids::ages::IDS_LAST_SINCE_FORMAT;
 use super::checkpoints::{self, Checkpoints};
 use super::command::{Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk};
+use super::format_gate::has_first_build;
 use super::leaps::{LEAPS_SINCE_FORMAT, TimeStep};
 use super::resizing::may_advance;
 use super::times::MOST_KEPT;
@@ -196,7 +198,7 @@ impl Transition<'_> {
         // A salvaged cluster has its predecessor's, by which the checkpoint's keys were placed.
         // One without that checkpoint has only the secret, by which its batches were hashed.
         let ClusterSettings { secret, .. } = self.state.settings;
-        if self.state.settings == (ClusterSettings { secret, ..Default::default() }) {
+        if !has_first_build(self.state) {
             self.state.settings =
                 if secret == 0 { settings } else { ClusterSettings { secret, ..settings } };
             self.state.builds.current = settings.first_build;
@@ -260,10 +262,13 @@ impl Transition<'_> {
                 self.state.access.take_step(step, self.state.format).map_err(Failure::Token)
             }
             Action::SetBookmark(bookmark) => {
-                self.set_bookmark(bookmark, self.state.deletions.count())
+                self.set_bookmark(bookmark, self.state.deletions.count(), false)
             }
             Action::SetBookmarkSince { bookmark, deletions } => {
-                self.set_bookmark(bookmark, deletions)
+                self.set_bookmark(bookmark, deletions, false)
+            }
+            Action::SetBookmarkNarrowly { bookmark, deletions } => {
+                self.set_bookmark(bookmark, deletions, true)
             }
             // Half way through a handover, it is not settled which build the checkpoint is for.
             Action::Backup(BackupStep::Begin { .. } | BackupStep::BeginKept { .. })
@@ -419,7 +424,12 @@ impl Transition<'_> {
         Outcome::All(result.map(|()| Reply::Done))
     }
 
-    fn set_bookmark(&mut self, bookmark: Bookmark, deletions: u64) -> Result<(), Failure> {
+    fn set_bookmark(
+        &mut self,
+        bookmark: Bookmark,
+        deletions: u64,
+        is_narrow: bool,
+    ) -> Result<(), Failure> {
         let (state, name, deletes) =
             (&mut *self.state, bookmark.name.clone(), bookmark.value.is_empty());
         let oldest = state.announcements.oldest().map_or(Epoch(0), |it| it.epoch);
@@ -431,6 +441,7 @@ impl Transition<'_> {
         if deletes && before.is_some() && state.format >= 17 {
             state.deletions.note(&name);
         }
+        state.sections.narrow_loads.note(name.clone(), is_narrow && !deletes);
         state.earlier_bookmarks.note(name, before, &state.epochs);
         Ok(())
     }
@@ -575,6 +586,7 @@ impl Transition<'_> {
         let (epoch, was_replaying) = (self.state.open_epoch(), self.state.is_replaying());
         let is_held_back = self.state.times.close(epoch, self.state.sections.time_limit);
         self.note_skipped_time(epoch, is_held_back);
+        self.state.sections.narrow_loads.close(epoch, &self.state.bookmarks);
         if self.state.is_replaying() != was_replaying && self.state.format >= 17 {
             self.state.times.switches.insert(epoch);
         }
@@ -765,9 +777,17 @@ pub(super) fn announce(state: &mut State, changes: &mut Changes) {
     if let Some(oldest) = state.announcements.oldest().map(|it| it.epoch) {
         state.times.forget_before(oldest);
         state.sections.leaps.forget_before(oldest);
+        state.sections.narrow_loads.forget_before(oldest);
     }
     state.sections.leaps.follow_announcements(state.unannounced(), state.clock);
     // The latest epoch is one of those whose ids are retained.
     let horizon = state.announcements.horizon(retained.saturating_sub(1));
+    let horizon = match state.keep().filter(|_| state.format >= IDS_LAST_SINCE_FORMAT) {
+        Some(keep) => {
+            let (ticks, now) = (retained.min(keep.as_secs()), (state.clock, state.unannounced()));
+            horizon.min(state.sections.id_ages.announced_before(ticks, now))
+        }
+        None => horizon,
+    };
     state.epochs.age_ids(horizon, state.unannounced());
 }

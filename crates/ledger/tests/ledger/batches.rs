@@ -165,6 +165,22 @@ fn a_forgotten_id_is_never_applied_again() {
 }
 
 #[test]
+fn an_id_lasts_a_second_for_each_retained_epoch_however_quickly_they_close() {
+    let mut world = World::with(3, 0, |it| (it.retained_epochs, it.keep) = (60, seconds(3600)));
+    world.machines.iter_mut().for_each(|machine| machine.clock_ahead = Some(seconds(100_000)));
+    world.run_for(seconds(2));
+    world.submit(0, batch(5, None)).unwrap();
+    let began = world.now;
+    (0..200).for_each(|epoch| finish(&mut world, epoch));
+    world.run_for(began + seconds(58) - world.now);
+    finish(&mut world, 200);
+    assert_eq!(world.submit(1, batch(5, None)), acknowledged(0));
+    world.run_for(seconds(6));
+    finish(&mut world, 201);
+    assert_eq!(world.submit(1, batch(5, None)), Err(Failure::Forgotten));
+}
+
+#[test]
 fn an_id_does_not_age_in_a_stall_nor_by_the_backlog_that_ends_it() {
     let mut world = World::with(3, 0, |config| config.retained_epochs = 3);
     world.submit(0, batch(5, None)).unwrap();

@@ -227,3 +227,21 @@ fn the_jobs_secret_does_not_follow_from_the_seed_that_gives_the_clusters_id() {
     assert_eq!(first.ledger(0).cluster(), second.ledger(0).cluster());
     assert_eq!([first, second].map(|world| world.ledger(1).state().secret()), [11, 22]);
 }
+
+#[test]
+fn a_new_cluster_has_its_builds_format_before_any_node_has_started() {
+    for seed in 0..24 {
+        let nodes = [1, 3, 5][seed as usize % 3];
+        let mut world = World::switched_off(nodes, seed);
+        // The default build would be the cluster's from the beginning.
+        world.config.build = Build(1);
+        (0..nodes).for_each(|node| world.start(node));
+        world.form();
+        world.run_until("every node to start", |world| {
+            let started =
+                (0..nodes).map(|it| world.ledger(it)).filter(|it| it.incarnation().is_some());
+            started.inspect(|it| assert_eq!(it.state().format(), FORMAT, "seed {seed}")).count()
+                == nodes
+        });
+    }
+}

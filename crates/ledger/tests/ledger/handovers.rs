@@ -3,7 +3,7 @@
 use tidewater_ledger::*;
 use tidewater_progress::{Epoch, Generation};
 
-use crate::checkpoints::{announce, finish, start_generation};
+use crate::checkpoints::{almost_checkpoint, announce, finish, save, start_generation};
 use crate::world::*;
 
 const UPGRADE: NewBuild = NewBuild { build: Build(7), gives_equal_answers: true, give_up: None };
@@ -25,6 +25,23 @@ fn no_checkpoint_is_planned_for_a_generation_that_has_just_been_stopped() {
     ask(&mut world, NewBuild { gives_equal_answers: false, ..UPGRADE }).unwrap();
     let late = world.call(0, |ledger, now| ledger.plan_checkpoint(Generation(1), now));
     assert_eq!(late, Err(Failure::Superseded));
+}
+
+#[test]
+fn a_build_that_takes_over_with_no_trial_leaves_the_way_back_until_it_has_announced_an_epoch() {
+    let mut world = World::with(3, 0, |config| config.format = FORMAT - 1);
+    start_generation(&mut world, None).unwrap();
+    let cut = almost_checkpoint(&mut world, 0);
+    save(&mut world, cut, 1, 0, false).unwrap();
+    ask(&mut world, NewBuild { gives_equal_answers: false, ..UPGRADE }).unwrap();
+    (world.config.build, world.config.format) = (UPGRADE.build, FORMAT);
+    (0..3).for_each(|node| world.start(node));
+    world.run_for(seconds(10));
+    let state = world.ledger(0).state();
+    assert_eq!((state.builds().current, state.format()), (UPGRADE.build, FORMAT - 1));
+    finish(&mut world, 1);
+    world.run_for(seconds(1));
+    assert_eq!(world.ledger(0).state().format(), FORMAT);
 }
 
 #[test]

@@ -258,7 +258,104 @@ fn the_time_is_not_set_back_to_before_what_may_be_forgotten() {
     }
 }
 
-/// Nothing shows which of two clocks is wrong. See `journal/bugs/a-slow-clock-in-a-bare-majority-stops-time.md`.
+#[test]
+fn a_leap_while_every_node_is_down_is_not_believed_if_their_machines_have_run_on() {
+    for seed in 0..12 {
+        let nodes = Vec::from_iter(0..[3, 1, 5][seed as usize % 3]);
+        let mut world = timed(nodes.len(), seed);
+        for _ in 0..2 {
+            nodes.iter().for_each(|&node| world.kill_process(node));
+            set_clocks(&mut world, &nodes, ORIGIN + [seconds(55), YEAR][seed as usize % 2]);
+            world.run_for(seconds(200));
+            nodes.iter().for_each(|&node| world.start(node));
+            world.run_for(seconds(20));
+            assert_last_close_is_recent(&world, 0);
+            assert!(warning(&world, 0).contains("leapt ahead"), "seed {seed}");
+        }
+        nodes.iter().for_each(|&node| world.kill_process(node));
+        set_clocks(&mut world, &nodes, ORIGIN);
+        nodes.iter().for_each(|&node| world.start(node));
+        world.run_for(seconds(5));
+        assert_last_close_is_recent(&world, 0);
+        assert_eq!(warning(&world, 0), "", "seed {seed}");
+    }
+}
+
+#[test]
+fn a_true_outage_needs_no_operator_whichever_machines_have_been_rebooted() {
+    for seed in 0..16 {
+        let mut world = timed(3, seed);
+        for node in 0..3 {
+            if seed >> node & 1 == 0 { world.kill(node) } else { world.kill_process(node) }
+        }
+        world.run_for(24 * HOUR);
+        (0..[3, 2][seed as usize / 8]).for_each(|node| world.start(node));
+        world.run_for(seconds(5));
+        assert_last_close_is_recent(&world, 0);
+        assert_eq!(warning(&world, 0), "", "seed {seed}");
+    }
+}
+
+#[test]
+fn a_node_that_returns_with_a_slow_clock_keeps_the_time_if_its_machine_has_run_on() {
+    for seed in 0..12 {
+        let mut world = timed(3, seed);
+        world.run_for(seconds(200));
+        (1..3).for_each(|node| world.kill_process(node));
+        world.run_for(seconds(120));
+        set_clocks(&mut world, &[1], ORIGIN - seconds([30, 150, 3600][seed as usize % 3]));
+        world.start(1);
+        for _ in 0..3 {
+            world.run_for(seconds(20));
+            assert_last_close_is_recent(&world, 0);
+        }
+    }
+}
+
+#[test]
+fn the_time_catches_up_though_the_leader_has_restarted_since_the_clocks_stepped_back() {
+    for seed in 0..24 {
+        let mut world = timed(3, seed);
+        set_clocks(&mut world, &[0, 1, 2], ORIGIN - [HOUR, seconds(100)][seed as usize % 2]);
+        world.run_for(seconds(30));
+        let nodes = world.leader_first();
+        match seed % 3 {
+            0 => world.start(nodes[0]),
+            1 => world.start(nodes[1]),
+            _ => {
+                nodes.iter().for_each(|&node| world.kill_process(node));
+                nodes.iter().for_each(|&node| world.start(node));
+            }
+        }
+        world.run_for(seconds(10));
+        // The one that has been rebooted leads again.
+        if seed % 3 < 2 {
+            let rebooted = nodes[seed as usize % 3];
+            while let [leader, ..] = world.leader_first()[..]
+                && leader != rebooted
+            {
+                world.machines[leader].paused_until = world.now + seconds(4);
+                world.run_for(seconds(8));
+            }
+        }
+        set_clocks(&mut world, &[0, 1, 2], ORIGIN);
+        world.run_for(seconds(16));
+        assert_last_close_is_recent(&world, 2);
+        assert_eq!(warning(&world, 2), "", "seed {seed}");
+    }
+}
+
+/// It cannot be told from an outage. See `journal/bugs/a-leap-passed-for-an-outage.md`.
+#[test]
+#[should_panic(expected = "the leap is believed")]
+fn known_bug_a_leap_during_a_reboot_of_every_machine_is_believed() {
+    let mut world = timed(3, 0);
+    restart_with_clocks(&mut world, ORIGIN + HOUR);
+    world.run_for(seconds(5));
+    assert!(last_close(&world) <= present(&world), "the leap is believed");
+}
+
+/// After a reboot, nothing shows which of two clocks is wrong. See `journal/bugs/a-slow-clock-in-a-bare-majority-stops-time.md`.
 #[test]
 #[should_panic(expected = "no epoch closed")]
 fn known_bug_no_epoch_closes_if_a_node_that_the_majority_needs_returns_with_a_slightly_slow_clock()

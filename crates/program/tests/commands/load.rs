@@ -236,7 +236,8 @@ fn kill_load(desk: &Desk, words: &str, lost: u64, grace: Duration) -> bool {
 
 #[test]
 fn a_load_that_is_killed_at_random_points_applies_each_row_once_however_late_it_goes_on() {
-    let mut desk = Desk::with(Plan { workers: Some(3), ..Plan::nodes(3) });
+    let mut desk =
+        Desk::with(Plan { workers: Some(3), keep: Some(Duration::ZERO), ..Plan::nodes(3) });
     let (mut random, mut model) = (fastrand::Rng::with_seed(48), oracle::Graph::default());
     for (name, rows) in [("a.csv", 1_300_000), ("b.csv", 200_000)] {
         model.apply(write_changes(&desk, name, rows, &mut random));

@@ -166,7 +166,7 @@ fn no_epoch_closes_without_a_part_that_had_ended_and_was_killed() {
 
 #[test]
 fn a_replay_carries_on_after_its_first_ids_are_forgotten_but_not_with_another_file() {
-    let desk = Desk::new();
+    let desk = Desk::with(Plan { workers: Some(4), keep: Some(Duration::ZERO), ..Plan::nodes(2) });
     let replay = |pace: &str, file: String| {
         desk.write("workload.csv", file);
         desk.run(&format!("replay workload.csv --to NODES --epoch-every {pace} --json"))

@@ -215,7 +215,9 @@ async fn usable_backups(url: &str, at: Option<Timestamp>) -> Result<(Store, Vec<
         store.url_of(&latest.to_string()),
         store.url_of(&last.to_string())
     );
-    if let Some((oldest, _)) = backups[0].closed.zip(at).filter(|(oldest, at)| oldest > at) {
+    // After a false leap of the clocks, the first in the log need not be the oldest.
+    let oldest = backups.iter().map(|it| it.closed).min().flatten();
+    if let Some((oldest, _)) = oldest.zip(at).filter(|(oldest, at)| oldest > at) {
         bail!("the oldest epoch in {url} closed at {oldest}, after the time that was asked for");
     }
     backups.retain(|it| at.is_none_or(|at| it.closed <= Some(at)));

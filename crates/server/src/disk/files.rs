@@ -19,6 +19,8 @@ pub(super) const WITNESS: &str = "witness-";
 pub(super) const FRAGMENTS: &str = "tidewater-fragments";
 /// The settings with which a node last ran there, for a salvage to inherit.
 pub(crate) const SETTINGS: &str = "tidewater-settings";
+/// What the last run there knew of the time.
+pub(super) const CLOCK: &str = "tidewater-clock";
 /// The ticket by which the folder got its vote, until a node runs there.
 pub(super) const VOUCHED: &str = "tidewater-vouched";
 /// A hash of the log as a salvage wrote it. A node changes that log, and so does giving its vote to a copy.

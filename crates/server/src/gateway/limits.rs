@@ -78,7 +78,7 @@ pub(crate) struct Limits {
     feeds: Arc<Semaphore>,
     events: Arc<Semaphore>,
     long_reads: Arc<Semaphore>,
-    asks: Arc<Semaphore>,
+    pub(crate) asks: Arc<Semaphore>,
 }
 
 impl Limits {

@@ -20,7 +20,7 @@ use axum::response::sse::{Event, Sse};
 use futures_util::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
-use tidewater_cluster::Chain;
+use tidewater_cluster::{Chain, Node};
 use tidewater_dataflow::Reads;
 use tidewater_progress::Epoch;
 use tokio::time::timeout;
@@ -68,6 +68,10 @@ pub(super) struct Announcement {
     iterations: u64,
     /// Whether a `load` was unfinished when the epoch closed, so that the output may hold part of it.
     loading: bool,
+    /// Present if it is `loading` only on the word of tokens that may not send to every input.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    #[schema(required = false)]
+    narrow_load: bool,
 }
 
 /// Follow announcements
@@ -254,6 +258,8 @@ impl Subscriber {
             iterations,
             ..
         } = announcement?;
+        let is_narrow = move |node: &Node| node.ledger().state().was_narrowly_loading(epoch);
+        let narrow_load = loading && self.api.gateway.events.read(is_narrow).await?;
         self.next = Epoch(epoch.0 + 1);
         let (digest, chain) = match self.may_read {
             true => (format!("{digest:016x}"), chain),
@@ -270,6 +276,7 @@ impl Subscriber {
             changes,
             iterations,
             loading,
+            narrow_load,
         }))
     }
 }

@@ -145,13 +145,13 @@ pub(super) async fn set(
             "a bookmark's name has 1 to {longest_name} bytes, and its value up to {longest_value}"
         )));
     }
-    if let Some((_, input)) = of_input.filter(|_| version == 1 && !value.is_empty())
-        && only_inputs(&api, caller.as_deref()).is_some()
-    {
+    let is_narrow = only_inputs(&api, caller.as_deref()).is_some();
+    if let Some((_, input)) = of_input.filter(|_| version == 1 && !value.is_empty() && is_narrow) {
         check_share(&api, name.clone(), input.to_owned()).await?;
     }
     let next = ledger::Bookmark { name, version, value };
-    let set = move |ledger: &mut Ledger, now| ledger.set_bookmark_since(next, deletions, now);
+    let set = if is_narrow { Ledger::set_bookmark_narrowly } else { Ledger::set_bookmark_since };
+    let set = move |ledger: &mut Ledger, now| set(ledger, next, deletions, now);
     let answer = api.gateway.events.request(move |node, now| node.ask_ledger(set, now)).await;
     match answer.ok_or_else(Problem::stopping)? {
         // Without `deletions`, this node may only have been behind, so the client is to ask again.

@@ -19,7 +19,7 @@ use crate::problem::Problem;
 pub(super) struct Builds {
     /// The build that announces, as a hash of the executable.
     build: String,
-    /// The first epoch after the last job change or upgrade. Look-ups of earlier ones get `410`.
+    /// The first epoch after the last job change or upgrade. Only the rings job answers look-ups of earlier ones.
     pub(super) job_since: u64,
     /// Null unless a failure has halted the job.
     job_failure: Option<JobFailure>,

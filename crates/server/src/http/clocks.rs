@@ -74,7 +74,7 @@ pub(super) async fn set_back(
         ))
     };
     if !allow_loss
-        && let Some(until) = forgotten_by_job(&api, epoch, before.clocks, closed_at).await?
+        && let Some(until) = forgotten_by_job(&api, (before.set_back, epoch), before.clocks).await?
     {
         return Err(refusal(before.forgotten_until.map_or(until, |it| it.max(until))));
     }
@@ -91,7 +91,7 @@ pub(super) async fn set_back(
         // The client cannot ask again, now that the step is taken.
         let mut found = Some(closed_at);
         for _ in 0..ATTEMPTS {
-            match forgotten_by_job(&api, Epoch(last.0 - 1), Some(now), closed_at).await {
+            match forgotten_by_job(&api, (before.set_back, Epoch(last.0 - 1)), Some(now)).await {
                 Ok(answer) => {
                     found = answer;
                     break;
@@ -118,6 +118,8 @@ struct Times {
     /// Whether that is well after the clocks.
     is_ahead: bool,
     forgotten_until: Option<Timestamp>,
+    /// The last epoch that has set the time back.
+    set_back: Epoch,
 }
 
 impl Times {
@@ -130,23 +132,23 @@ impl Times {
                 last: state.open_epoch().0.checked_sub(1).map(Epoch).zip(state.last_closed_at()),
                 is_ahead: state.has_closed_ahead_of_clocks(),
                 forgotten_until: state.forgotten_until(),
+                set_back: state.last_set_back().unwrap_or_default(),
             }
         });
         times.await.ok_or_else(Problem::stopping)
     }
 }
 
-/// The latest time after the `clocks` at which something was to lapse that the job has forgotten by `epoch`. One beyond
-/// the time that the leap has `reached` is of an earlier leap, whose loss was allowed.
+/// The latest time after the `clocks` at which something was to lapse that the job has forgotten by `epoch`. What it
+/// forgot before the time was last `set_back` is of an earlier leap, whose loss was allowed.
 async fn forgotten_by_job(
     api: &Api,
-    epoch: Epoch,
+    (set_back, epoch): (Epoch, Epoch),
     clocks: Option<Timestamp>,
-    reached: Timestamp,
 ) -> Result<Option<Timestamp>, Problem> {
     let epoch = api.gateway.view.borrow().latest().max(Some(epoch));
     let snapshot = Snapshot::new(&api.gateway, epoch, Reads::LookUps).await?;
-    let times = snapshot.ask_all::<(), Option<i64>>(Scope::FORGOTTEN, &()).await?;
+    let times = snapshot.ask_all::<Epoch, Option<i64>>(Scope::FORGOTTEN, &set_back).await?;
     let times = times.into_iter().flatten().map(Timestamp);
-    Ok(times.filter(|&it| Some(it) > clocks && it <= reached).max())
+    Ok(times.filter(|&it| Some(it) > clocks).max())
 }

@@ -226,7 +226,10 @@ async fn read_status(api: &Api, may_read: bool) -> Result<Status, Problem> {
         let mut status = describe(api, status, next_node_id, ledger.producer_names);
         if let Some(latest) = status.announced_epoch {
             let oldest = oldest_epoch(api, tidewater_progress::Epoch(latest)).await;
-            status.oldest_epoch = Some(oldest.0.max(status.builds.job_since));
+            let alike_since = api.job.answers_alike_since;
+            let first =
+                api.gateway.events.read(move |it| it.ledger().state().first_answered(alike_since));
+            status.oldest_epoch = Some(oldest.max(first.await.ok_or_else(Problem::stopping)?).0);
         }
         status.reopened_until = resending.flatten().map(|it| it.end.0);
         status.archive = archive_report(api).await;

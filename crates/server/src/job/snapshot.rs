@@ -9,10 +9,10 @@ use serde::Serialize;
 use tidewater_cluster::{Ask, Failure, QUICK_BYTES, QuickQuestion, Reply};
 use tidewater_dataflow::{Reads, Router};
 use tidewater_progress::{Epoch, Generation, WorkerId};
+use tokio::task::JoinSet;
 use tokio::time::timeout;
 use utoipa::ToSchema;
 
-use crate::events::Event;
 use crate::gateway::{Gateway, View, give_way};
 use crate::problem::Problem;
 use crate::quick_reads::NextRound;
@@ -27,7 +27,8 @@ pub struct Workers(pub(crate) Arc<Gateway>);
 /// The job as of one announced epoch.
 ///
 /// All its answers come from one line of execution, so a look-up in several steps may pass inner
-/// names from one to the next. If a fault ends that line, the next step fails with `503`.
+/// names from one to the next. If a fault ends that line, the next step fails with `503`, and a route that
+/// has sent nothing yet is begun again.
 #[derive(Clone)]
 pub struct Snapshot {
     gateway: Arc<Gateway>,
@@ -191,7 +192,7 @@ impl Snapshot {
     /// Has the workers keep this epoch for two more minutes, as far as their memory allows. Call it with
     /// each page of a list but the last.
     pub fn hold(&self) {
-        self.gateway.events.send(Event::Hold(self.epoch));
+        self.gateway.hold(self.epoch);
     }
 
     /// The same for what is kept as long as a feed. A recent epoch is far from expiring, and is not held,
@@ -303,9 +304,8 @@ impl Snapshot {
         let Some((reads, questions)) = reads.zip(questions.iter().map(quick).collect()) else {
             return Ok(None);
         };
-        let _turn = self.gateway.limits.ask().await?;
         let (epoch, named) = ((self.epoch, self.is_unproven()), self.generation.get().copied());
-        match reads.ask(&self.next_round, epoch, named, questions).await {
+        match reads.ask((&self.next_round, &self.gateway.limits.asks), epoch, named, questions).await {
             Some((generation, answers)) => {
                 self.keep_to(generation)?;
                 answers.iter().map(decode).collect::<Result<_, _>>().map(Some)
@@ -338,10 +338,15 @@ impl Snapshot {
         if self.is_unproven() {
             return Err(Problem::unavailable("this node may not know the latest epoch; try again"));
         }
-        let _turn = self.gateway.limits.ask().await?;
         let (name, generation) = (name.to_owned(), self.generation.get().copied());
         let ask = Ask { worker, name, epoch: self.epoch, question, generation };
-        let answer = self.gateway.events.request(move |node, now| node.ask(ask, now)).await;
+        // A long reply is not polled while its reader is slow, so the turn is another task's. That ends with this one.
+        let (gateway, mut task) = (self.gateway.clone(), JoinSet::new());
+        task.spawn(async move {
+            let _turn = gateway.limits.ask().await?;
+            Ok::<_, Problem>(gateway.events.request(move |node, now| node.ask(ask, now)).await)
+        });
+        let answer = task.join_next().await.and_then(Result::ok).ok_or_else(Problem::stopping)??;
         // A feed leads on from the epoch before, and a history's first has none that any reader was
         // given. This is checked last, since the history may have begun while the question waited.
         let first = self.gateway.view.borrow().health.history_since;

@@ -201,6 +201,8 @@ impl Version {
         };
         let routes = OpenApiRouter::new()
             .route("/share/{epoch}/{people}", get(share))
+            .route("/unread", get(unread))
+            .route("/twice", get(twice))
             .route("/latest", get(latest))
             .route("/latest/share", get(latest_share));
         let job = Job::new("payments", dataflow).input::<Payment>("payments");
@@ -218,6 +220,30 @@ async fn share(
     assert!(people < 100, "that is a crowd");
     let snapshot = workers.as_of(Some(Epoch(epoch))).await?;
     Ok(snapshot.ask::<_, u64>(WorkerId(0), "share", &people).await?.to_string())
+}
+
+/// A look-up of two steps. In between it makes the file `asked`, and waits for the file `go`.
+async fn twice(State(workers): State<Workers>) -> Result<String, Problem> {
+    let snapshot = workers.as_of(Some(Epoch(0))).await?;
+    let ask = || snapshot.ask::<_, u64>(WorkerId(0), "share", &1u64);
+    let first = ask().await?;
+    fs::write("asked", "").unwrap();
+    while !fs::exists("go").unwrap() {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    Ok((first + ask().await?).to_string())
+}
+
+/// Has more questions in hand than a node has turns, and leaves them, as a long reply does whose reader is slow.
+async fn unread(State(workers): State<Workers>) -> Result<String, Problem> {
+    let snapshot = workers.as_of(Some(Epoch(0))).await?;
+    let ask = |_| Box::pin(snapshot.ask::<_, u64>(WorkerId(0), "share", &1u64));
+    let mut asks = Vec::from_iter((0..1100).map(ask));
+    for ask in &mut asks {
+        drop(futures_util::poll!(tokio::task::unconstrained(ask)));
+    }
+    fs::write("asked", "").unwrap();
+    std::future::pending().await
 }
 
 /// The epoch that a look-up is about if it names none.

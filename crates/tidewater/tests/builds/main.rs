@@ -109,6 +109,35 @@ fn a_row_that_panics_the_job_leaves_the_nodes_up_and_is_cured_by_a_job_change() 
 }
 
 #[test]
+fn a_look_up_is_answered_though_the_workers_move_in_the_middle_of_it() {
+    let site = Site::new();
+    let mut nodes = site.form(First);
+    site.pay(0, 5);
+    site.digests(1);
+    let url = format!("http://127.0.0.1:{}/twice", site.port);
+    let client = reqwest::blocking::Client::builder().no_proxy().timeout(None).build().unwrap();
+    let reply = std::thread::spawn(move || client.get(url).send().unwrap().text().unwrap());
+    wait_until("it has had one answer", || site.dir().join("asked").exists());
+    nodes.pop();
+    site.pay(1, 7);
+    site.digests(2);
+    std::fs::write(site.dir().join("go"), "").unwrap();
+    assert_eq!(reply.join().unwrap(), "120");
+}
+
+#[test]
+fn a_reply_that_waits_for_its_reader_keeps_no_turn_from_other_look_ups() {
+    let site = Site::new();
+    let _nodes = site.form(First);
+    site.pay(0, 5);
+    site.digests(1);
+    let mut slow = std::net::TcpStream::connect(("127.0.0.1", site.port)).unwrap();
+    std::io::Write::write_all(&mut slow, b"GET /unread HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+    wait_until("it has asked", || site.dir().join("asked").exists());
+    wait_until("a look-up is answered", || site.get(0, "/share/0/1") == (200, "60".to_owned()));
+}
+
+#[test]
 fn a_row_that_overflows_the_stack_halts_the_job_and_is_cured_by_a_job_change() {
     overflow_and_cure(BOTTOMLESS);
 }

@@ -15,12 +15,12 @@ use sha2::{Digest, Sha256};
 use tidewater::client::rings::{Alert, AlertPage};
 use tidewater::client::{Announcement, Client, Error, insist};
 
-use self::progress::{Gap, Progress, ProgressFile};
+use self::progress::{Gap, Progress, ProgressFile, is_of_load};
 use self::receiver::{Receiver, Refusal};
 
 /// A restart repeats at most so many alerts.
 const PAGE: usize = 100;
-/// A load may never end, and any sender can say that it has begun one. So a gap that lasts is posted this often.
+/// A load may never end. So a gap that lasts is posted this often.
 const GAP_EVERY: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
@@ -35,7 +35,7 @@ pub struct Post {
     /// Add its ring's evidence to each alert
     #[arg(long, requires = "url")]
     with_evidence: bool,
-    /// Leave out the epochs that close during a `load`, and the first after it
+    /// Leave out the epochs that close during a `load` whose token may send to every input, and the first after it
     #[arg(long, requires = "url")]
     skip_loading: bool,
     /// Send the headers in this file, each on a line such as `Authorization: Bearer …`
@@ -114,7 +114,7 @@ impl Courier {
             if announcement.epoch > self.progress.epoch {
                 self.progress.pass_over_to(announcement.epoch);
             }
-            let is_loading = announcement.loading || self.progress.was_loading;
+            let is_loading = is_of_load(&announcement) || self.progress.was_loading;
             if self.options.skip_loading && is_loading {
                 if self.progress.gap.is_none() || gap_since.elapsed() >= GAP_EVERY {
                     self.post_gap(&announcement).await?;

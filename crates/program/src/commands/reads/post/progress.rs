@@ -77,10 +77,16 @@ impl Progress {
         (self.is_begun, self.chain) = (true, Some(announcement.chain.clone()));
     }
 
-    pub fn finish(&mut self, Announcement { epoch, chain, loading, .. }: &Announcement) {
+    pub fn finish(&mut self, announcement: &Announcement) {
+        let Announcement { epoch, chain, .. } = announcement;
         (self.epoch, self.next_page, self.is_begun) = (epoch + 1, None, false);
-        (self.chain, self.was_loading) = (Some(chain.clone()), *loading);
+        (self.chain, self.was_loading) = (Some(chain.clone()), is_of_load(announcement));
     }
+}
+
+/// A token that may not send to every input could say that it is loading only to silence the others' alerts.
+pub fn is_of_load(announcement: &Announcement) -> bool {
+    announcement.loading && !announcement.narrow_load
 }
 
 impl ProgressFile {
