@@ -11,10 +11,8 @@ import pytest
 from backup_sites import PAST_A_CHECKPOINT, Site, time_of
 from cluster import PROGRAM, eventually
 from s3_server import SECRET_KEY, S3Server
-from test_known_issues import KnownBug, check
 
 Sites = Callable[..., Site]
-known_bug = pytest.mark.xfail(strict=True, raises=KnownBug)
 
 
 class Mountable:
@@ -182,18 +180,19 @@ def test_other_nodes_finish_the_first_backup_that_a_keeper_deferred(
     sites(nodes=1, empty=True).restore(s3.url, history[0], time_of(history[0]))
 
 
-@known_bug
-def test_known_bug_a_request_for_a_backup_fails_if_only_its_node_cannot_use_the_store(
+def test_a_backup_is_made_though_the_node_that_is_asked_cannot_use_the_store(
     sites: Sites, s3: S3Server, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    (site := sites()).pass_epochs(1)
+    [announced] = (site := sites()).pass_epochs(1)
     site.kill(2)
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "mistyped")
     site.start(2)
     site.ask("/readyz", node=2)
     path = f"/v1/backups/{json.loads(site.ask('/v1/backups', {'url': s3.url}, node=2))['id']}"
     eventually(lambda: site.client().get(path)["state"] != "running")
-    check(site.client().get(path)["state"], right="finished", known="failed")
+    assert site.client().get(path)["state"] == "finished"
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET_KEY)
+    sites(nodes=1, empty=True).restore(s3.url, announced)
 
 
 def test_an_upgrade_keeps_the_look_ups_and_feeds_of_the_epochs_before_it(

@@ -16,7 +16,7 @@ from upgrades_harness import Site
 
 IS_CONTROL = "--control" in sys.argv
 RELEASED = os.environ.get("TIDEWATER_0_6") or cannot_tell("set TIDEWATER_0_6 to the program of release 0.6")
-OLD, PARENTS, NEW = 1_000_000, 2000, 3_400_000 if IS_CONTROL else 4_200_000
+OLD, PARENTS, NEW = 4_200_000, 2000, 3_400_000 if IS_CONTROL else 4_200_000
 ROOT, FIRST = OLD, OLD + 1 + PARENTS
 new = range(FIRST, FIRST + NEW)
 
@@ -47,6 +47,9 @@ with Site(1, "--workers", 124, "--epoch-every", "manual", program=RELEASED) as s
     if within(90, lambda: is_all_saved(site)) is None:
         cannot_tell(f"release 0.6 did not save its last epoch: {site.status()}")
 
+    if all(site.get(f"/v1/accounts/{it}")["size"] == 202 for it in new[::10_000]) != IS_CONTROL:
+        cannot_tell("release 0.6 did not run out of labels just where it was meant to")
+
     old = site.status()["build"]
     site.restart(0, product(), "--upgrade")
     if within(60, lambda: site.status()["build"] != old) is None:
@@ -56,7 +59,7 @@ with Site(1, "--workers", 124, "--epoch-every", "manual", program=RELEASED) as s
         verdict(has_risen, f"the cluster has format {site.status()['disk_format']}")
     finish(site, [], seconds=1)
     if within(90, lambda: "ran out of labels" in str(site.status()["job_failure"])) is None:
-        cannot_tell(f"the new build did not refuse the state: {site.status()['job_failure']}, {site.log(0)[-3000:]}")
+        cannot_tell(f"the new build did not refuse the state: {site.status()['job_failure']}")
 
     site.stop(0)
     # The job refuses that state by a panic.
@@ -65,6 +68,6 @@ with Site(1, "--workers", 124, "--epoch-every", "manual", program=RELEASED) as s
     is_back = within(60, lambda: site.processes[0].poll() is not None or site.is_ready(0))
     if is_back is None or site.processes[0].poll() is not None:
         verdict(False, f"release 0.6 did not come back: {site.log(0).splitlines()[-1]}")
-    status, text = site.ask("GET", "/v1/outputs/links?format=csv", seconds=120)
+    status, text = site.ask("GET", "/v1/outputs/links", seconds=120)
     links = text.count("\n") - 1
     verdict(status == 200 and links == OLD // 2 + PARENTS + NEW, f"release 0.6 is back, and gives {status} with {links} links")

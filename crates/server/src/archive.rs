@@ -32,6 +32,7 @@ mod fork;
 mod keeper;
 mod layout;
 mod line;
+mod offer;
 mod report;
 mod restore;
 mod search;
@@ -42,8 +43,8 @@ mod tail;
 mod tasks;
 mod uncovered;
 
-pub(crate) use self::backup::begin_backup;
 pub(crate) use self::copier::Copier;
+pub(crate) use self::offer::begin_backup;
 pub(crate) use self::report::ArchiveReport;
 pub(crate) use self::restore::Restorer;
 pub use self::restore::{RestorePoint, RestoreProgress, RestoreRequest};

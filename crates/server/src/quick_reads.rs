@@ -153,7 +153,8 @@ impl QuickReads {
         let number = {
             let mut sent = sent.lock();
             let number = sent.next;
-            sent.rounds.insert(number, (round, Instant::now() + ROUND_TIMEOUT, gathering.clone(), turn));
+            sent.rounds
+                .insert(number, (round, Instant::now() + ROUND_TIMEOUT, gathering.clone(), turn));
             sent.next += 1;
             number
         };

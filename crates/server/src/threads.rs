@@ -41,21 +41,32 @@ impl ThreadPool {
         let waiting = Mutex::new(Some(VecDeque::new()));
         let (name, (changed, taken, ended)) = (name.to_owned(), Default::default());
         let queue = Arc::new(Queue { waiting, changed, name, priority, taken, ended });
-        ThreadPool { threads: (0..threads).map(|_| queue.start_thread()).collect(), queue, watch: None }
+        ThreadPool {
+            threads: (0..threads).map(|_| queue.start_thread()).collect(),
+            queue,
+            watch: None,
+        }
     }
 
     /// Starts as many threads again, once, if the idle ones have hung. Long tasks never pass for that.
     pub(crate) fn watched(mut self) -> ThreadPool {
-        let (queue, threads, (watch, is_dropped)) = (self.queue.clone(), self.threads.len(), mpsc::channel());
+        let (queue, threads, (watch, is_dropped)) =
+            (self.queue.clone(), self.threads.len(), mpsc::channel());
         self.watch = Some(watch);
         spawn("pool-watch", Priority::Normal, move || {
             let mut before = None;
-            while is_dropped.recv_timeout(IDLE_THREAD_HAS_HUNG_AFTER) == Err(RecvTimeoutError::Timeout) {
+            while is_dropped.recv_timeout(IDLE_THREAD_HAS_HUNG_AFTER)
+                == Err(RecvTimeoutError::Timeout)
+            {
                 let taken = queue.taken.load(SeqCst);
                 let is_any_idle = taken.saturating_sub(queue.ended.load(SeqCst)) < threads as u64;
-                let is_left = is_any_idle && queue.waiting.lock().as_ref().is_some_and(|it| !it.is_empty());
+                let is_left =
+                    is_any_idle && queue.waiting.lock().as_ref().is_some_and(|it| !it.is_empty());
                 if is_left && before == Some(taken) {
-                    tracing::warn!(pool = queue.name, "idle threads have hung, so others take their place");
+                    tracing::warn!(
+                        pool = queue.name,
+                        "idle threads have hung, so others take their place"
+                    );
                     return (0..threads).for_each(|_| drop(queue.start_thread()));
                 }
                 before = is_left.then_some(taken);

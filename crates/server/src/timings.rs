@@ -205,6 +205,10 @@ pub(crate) const PAUSE_BEFORE_CLOSE: Duration = Duration::from_millis(400);
 /// longer than a timely epoch takes, and still lets a backup finish on a cluster that is always behind.
 pub(crate) const PAUSE_WHILE_AWAITED: Duration = Duration::from_millis(800);
 pub(crate) const PAUSE_WHILE_AWAITED_EVERY: Duration = Duration::from_secs(1);
+/// A node that is asked for a backup offers it to the others if the store has not answered by then.
+pub(crate) const OFFER_BACKUP_AFTER: Duration = Duration::from_secs(2);
+/// For how long it waits for one of them, once the store has failed it. A wrong URL is reported that late.
+pub(crate) const OFFER_BACKUP_FOR: Duration = Duration::from_secs(3);
 /// How often the node that began a backup says that it is still there. Its lease is five times as long.
 pub(crate) const RENEW_BACKUP_EVERY: Duration = Duration::from_secs(3);
 /// For how long a failed request to a store is repeated, before that is reported.

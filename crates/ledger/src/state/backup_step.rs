@@ -64,4 +64,16 @@ pub enum BackupStep {
     /// The store has failed this kept backup, for the reason given. It stops being periodic, and is left to any
     /// node. It needs format 19.
     Leave(u64, String) = 9,
+    /// Like `Begin`, for a node that cannot use the store. Every node keeps the state, until one adopts the backup. It
+    /// needs format 20.
+    Offer {
+        /// Where it goes, which is not where the archive does.
+        url: String,
+        /// The run that offers it.
+        by: Member,
+        /// The job's name.
+        job: String,
+    } = 10,
+    /// This run is to write the manifest of a backup that is on offer. It needs format 20.
+    Adopt(u64, Member) = 11,
 }

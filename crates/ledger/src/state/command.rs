@@ -262,6 +262,7 @@ impl Action {
             | Self::Chunks { .. }
             | Self::Conclude { .. }
             | Self::Trim(_) => 16,
+            Self::Backup(BackupStep::Offer { .. } | BackupStep::Adopt(..)) => 20,
             Self::Backup(BackupStep::BeginKept { .. } | BackupStep::Leave(..)) => 19,
             Self::Backup(BackupStep::CountGap(_)) => 17,
             Self::CloseAt { .. } | Self::Backup(_) => 16,

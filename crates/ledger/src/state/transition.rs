@@ -271,15 +271,21 @@ impl Transition<'_> {
                 self.set_bookmark(bookmark, deletions, true)
             }
             // Half way through a handover, it is not settled which build the checkpoint is for.
-            Action::Backup(BackupStep::Begin { .. } | BackupStep::BeginKept { .. })
-                if self.state.builds.handover.is_some() =>
+            Action::Backup(
+                BackupStep::Begin { .. } | BackupStep::BeginKept { .. } | BackupStep::Offer { .. },
+            ) if self.state.builds.handover.is_some() => Err(Failure::Superseded),
+            Action::Backup(BackupStep::Adopt(id, _))
+                if !self.state.kept_backups().contains_key(&id) =>
             {
                 Err(Failure::Superseded)
             }
             Action::Backup(step) => {
-                let begins = matches!(step, BackupStep::Begin { .. });
+                if let BackupStep::Adopt(id, _) = step {
+                    self.state.sections.kept_backups.remove(&id);
+                }
+                let begins = matches!(step, BackupStep::Begin { .. } | BackupStep::Offer { .. });
                 let kept = match &step {
-                    BackupStep::BeginKept { job, .. } => {
+                    BackupStep::BeginKept { job, .. } | BackupStep::Offer { job, .. } => {
                         Some(KeptBackup { job: job.clone(), state: Bytes::new() })
                     }
                     _ => None,
@@ -290,9 +296,11 @@ impl Transition<'_> {
                     (self.at.index, self.state.clock, self.state.format),
                     pins,
                 ) {
-                    Ok(()) if begins => return Outcome::STATE,
                     Ok(()) => {
                         self.state.sections.kept_backups.extend(kept.map(|it| (self.at.index, it)));
+                        if begins {
+                            return Outcome::STATE;
+                        }
                         Ok(())
                     }
                     result => result,

@@ -13,15 +13,14 @@ use anyhow::Result;
 use bytes::Bytes;
 use futures_util::{FutureExt, StreamExt, TryStreamExt, stream};
 use tidewater_ledger::{
-    Availability, Backup, BackupStep, BlobId, Failure, KeptBackup, Ledger, Member, NodeId, Reply,
-    State, Transfer,
+    Backup, BackupStep, BlobId, Failure, KeptBackup, Ledger, NodeId, Reply, State, Transfer,
 };
 use tokio::task::JoinHandle;
 use tokio::time::sleep;
 use tracing::{info, warn};
 
 use super::copier::{Copier, node_in_turn};
-use super::coverage::{awaits_store, is_anyones, needs_kept_backup};
+use super::coverage::{awaits_store, is_anyones, is_on_offer, needs_kept_backup};
 use super::fork::ensure_one_history;
 use super::layout::{self, BLOBS, BackupName, CLUSTER, LATEST, Manifest, SETTINGS, blob_name};
 use super::store::Unsound;
@@ -31,12 +30,6 @@ use crate::timings::{
 
 /// One blob is fetched while another is being written. This bounds a copier's memory.
 const BLOBS_AT_ONCE: usize = 2;
-
-/// Begins a backup to `url`, and returns its id. It goes on by itself, even if the caller does not.
-pub(crate) async fn begin_backup(copier: Arc<Copier>, url: String) -> Option<Result<u64, Failure>> {
-    let begun = copier.runtime.clone().spawn(begin(copier, url, false));
-    Some(begun.await.ok()?.map(|(id, _)| id))
-}
 
 /// Also returns the task that ends when the backup does.
 pub(super) async fn begin(
@@ -66,10 +59,7 @@ impl OwnBackup {
         is_periodic: bool,
         is_kept: bool,
     ) -> Result<OwnBackup, Failure> {
-        let incarnation = copier.read(Ledger::incarnation).await;
-        let incarnation = incarnation.ok_or(Failure::Unavailable(Availability::CatchingUp))?;
-        let by = Member { node: copier.node, incarnation };
-        let job = copier.job.clone();
+        let (by, job) = (copier.run().await?, copier.job.clone());
         if is_kept {
             copier
                 .take_step(BackupStep::BeginKept { url: url.clone(), by, is_periodic, job })
@@ -84,7 +74,7 @@ impl OwnBackup {
         Ok(OwnBackup::of(copier, url, KeptBackup { job, state }))
     }
 
-    fn of(
+    pub(super) fn of(
         copier: Arc<Copier>,
         url: String,
         KeptBackup { job, state: snapshot }: KeptBackup,
@@ -174,6 +164,7 @@ fn kept_backup_in_turn(ledger: &Ledger, node: NodeId) -> Option<(String, KeptBac
     state.kept_backups().iter().find_map(|(&id, kept)| {
         let backup = &state.backups().running()[&id];
         let is_due = is_anyones(state, id)
+            && !is_on_offer(state, id)
             && !awaits_store(state, backup)
             && backup.shares.uncopied().len() == 0;
         let is_own = || node_in_turn(&ledger.reachable(), turn(state, id, backup)) == Some(node);

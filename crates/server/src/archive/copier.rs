@@ -8,7 +8,9 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tidewater_cluster as cluster;
-use tidewater_ledger::{Availability, BackupStep, BlobId, Failure, Ledger, NodeId, Reply, Ticket};
+use tidewater_ledger::{
+    Availability, BackupStep, BlobId, Failure, Ledger, Member, NodeId, Reply, Ticket,
+};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -78,6 +80,13 @@ impl Copier {
             Some(found) => found,
             None => pending().await,
         }
+    }
+
+    /// This run of the node, once the log has its start.
+    pub(super) async fn run(&self) -> Result<Member, Failure> {
+        let incarnation = self.read(Ledger::incarnation).await;
+        let incarnation = incarnation.ok_or(Failure::Unavailable(Availability::CatchingUp))?;
+        Ok(Member { node: self.node, incarnation })
     }
 
     /// Waits until `find` has work for this node. It is not asked while nothing is being copied.

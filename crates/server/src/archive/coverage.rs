@@ -12,8 +12,17 @@ pub(super) fn is_uncovered(state: &State) -> bool {
 
 /// Whether every node keeps the state of a backup by the running build.
 pub(super) fn has_kept_backup(state: &State) -> bool {
-    let mut kept = state.kept_backups().keys().map(|id| &state.backups().running()[id]);
-    kept.any(|it| it.build == state.builds().current)
+    let mut kept = state.kept_backups().keys().filter(|&&id| !is_on_offer(state, id));
+    kept.any(|id| state.backups().running()[id].build == state.builds().current)
+}
+
+/// Whether it is an operator's backup whose node cannot use the store, and that no other has adopted.
+pub(super) fn is_on_offer(state: &State, id: u64) -> bool {
+    is_anyones(state, id) && !is_archives(state, &state.backups().running()[&id].url)
+}
+
+pub(super) fn is_archives(state: &State, url: &str) -> bool {
+    state.backups().archive().is_some_and(|it| it.url == url)
 }
 
 /// Whether a backup that began now would be the running build's first, and can be kept by every node.

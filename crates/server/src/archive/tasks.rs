@@ -11,7 +11,7 @@ use tokio::sync::watch;
 use super::copier::Copier;
 use super::restore::Restorer;
 use super::tail::Tail;
-use super::{attendance, audit, backup, keeper, segments, uncovered};
+use super::{attendance, audit, backup, keeper, offer, segments, uncovered};
 use crate::config::Config;
 use crate::events::Events;
 use crate::gateway::View;
@@ -43,6 +43,7 @@ impl ArchiveTasks {
         runtime.spawn(attendance::sign_stores(copier.clone(), configured));
         runtime.spawn(backup::copy_shares(copier.clone()));
         runtime.spawn(backup::finish_kept_backups(copier.clone()));
+        runtime.spawn(offer::adopt_backups(copier.clone()));
         runtime.spawn(segments::copy_segments(copier.clone()));
         let tail = Tail::within(memory_budget);
         runtime.spawn(keeper::keep_archive(copier.clone(), config.archive.clone(), tail));

@@ -305,7 +305,10 @@ impl Snapshot {
             return Ok(None);
         };
         let (epoch, named) = ((self.epoch, self.is_unproven()), self.generation.get().copied());
-        match reads.ask((&self.next_round, &self.gateway.limits.asks), epoch, named, questions).await {
+        match reads
+            .ask((&self.next_round, &self.gateway.limits.asks), epoch, named, questions)
+            .await
+        {
             Some((generation, answers)) => {
                 self.keep_to(generation)?;
                 answers.iter().map(decode).collect::<Result<_, _>>().map(Some)
@@ -346,7 +349,8 @@ impl Snapshot {
             let _turn = gateway.limits.ask().await?;
             Ok::<_, Problem>(gateway.events.request(move |node, now| node.ask(ask, now)).await)
         });
-        let answer = task.join_next().await.and_then(Result::ok).ok_or_else(Problem::stopping)??;
+        let answer =
+            task.join_next().await.and_then(Result::ok).ok_or_else(Problem::stopping)??;
         // A feed leads on from the epoch before, and a history's first has none that any reader was
         // given. This is checked last, since the history may have begun while the question waited.
         let first = self.gateway.view.borrow().health.history_since;

@@ -132,7 +132,8 @@ fn a_reply_that_waits_for_its_reader_keeps_no_turn_from_other_look_ups() {
     site.pay(0, 5);
     site.digests(1);
     let mut slow = std::net::TcpStream::connect(("127.0.0.1", site.port)).unwrap();
-    std::io::Write::write_all(&mut slow, b"GET /unread HTTP/1.1\r\nHost: localhost\r\n\r\n").unwrap();
+    std::io::Write::write_all(&mut slow, b"GET /unread HTTP/1.1\r\nHost: localhost\r\n\r\n")
+        .unwrap();
     wait_until("it has asked", || site.dir().join("asked").exists());
     wait_until("a look-up is answered", || site.get(0, "/share/0/1") == (200, "60".to_owned()));
 }

@@ -147,6 +147,13 @@ impl Backups {
         pins: &mut Pins,
     ) -> Result<(), Failure> {
         match step {
+            BackupStep::Offer { url, by, .. } => {
+                let step = BackupStep::Begin { url, by, is_periodic: false };
+                return self.take_step(step, (index, clock, format), pins);
+            }
+            BackupStep::Adopt(id, by) => {
+                self.running.entry(id).and_modify(|it| (it.by, it.renewed_at) = (by, clock));
+            }
             BackupStep::CountGap(gaps) => self.gaps = self.gaps.max(gaps),
             BackupStep::Begin { url, by, is_periodic }
             | BackupStep::BeginKept { url, by, is_periodic, .. } => {
@@ -257,8 +264,8 @@ impl Backups {
             }
         };
         for (id, ending) in Vec::from_iter(self.running.iter().filter_map(ending)) {
-            let is_needed =
-                kept.contains_key(&id) && self.archive().is_some_and(|it| it.since <= id);
+            let is_its_own = |it: &Archive| it.since <= id && it.url == self.running[&id].url;
+            let is_needed = kept.contains_key(&id) && self.archive().is_some_and(is_its_own);
             match self.running.get_mut(&id).filter(|_| is_needed && ending == Ending::Lapsed) {
                 // The next periodic one must not wait for it.
                 Some(backup) => backup.is_periodic = false,
