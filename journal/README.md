@@ -247,6 +247,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [cost-after-the-lean-job](cost-after-the-lean-job.md) | On two fresh `ordinary` seeds a change takes a sixth less CPU, and its checkpoints a quarter fewer bytes. A patch that has not shipped gains as much again, or more. The aims are missed either way. |
 | [cost-of-ghosts](cost-of-ghosts.md) | On five fresh `ordinary` seeds a change takes 31 to 59% less CPU than with segments, and the job and its checkpoints send about a third of the bytes. A link takes more memory, and 76% more on `payments`. The aims for CPU and bytes are still missed. |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | Add up what the fixes for lost data and stalls cost in latency, disk and formats. |
+| [costs-beside-a-larger-graph](costs-beside-a-larger-graph.md) | One test times every input and read of the main job beside two graphs, by its thread's CPU. |
 | [earlier-figures](earlier-figures.md) | The performance page now has only figures of the current build. These are the older ones that no other entry holds. |
 | [epoch-trace](epoch-trace.md) | Every node always records what it does, and one command finds an epoch's critical path. |
 | [finite-resources](finite-resources.md) | Give the simulator links, disks and processors that run out, and check that they are busy with work that is needed. |
