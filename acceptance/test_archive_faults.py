@@ -33,8 +33,9 @@ def a_year_ahead(tmp_path, monkeypatch):
 
 
 def leap_unseen(site: Site, switch: Path) -> None:
-    """A node that ran through the leap would keep its own time."""
+    """A node would keep its own time, unless its machine is rebooted, which voids its note."""
     site.kill(0)
+    (site.folder / "data-0" / "tidewater-clock").unlink(missing_ok=True)
     switch.touch()
     site.start(0)
 

@@ -157,7 +157,7 @@ def test_a_backup_and_a_restore_both_outlast_the_killing_of_every_node(sites, s3
     last = old.pass_epochs(PAST_A_CHECKPOINT)[-1]
     s3.pause()
     backup = old.begin_backup(s3.url)
-    eventually(s3.has_unread_request)
+    eventually(lambda: s3.has_unread_request() and old.metric("backup_pinned_bytes"))
     old.stop()
     old.start_all()
     s3.resume()

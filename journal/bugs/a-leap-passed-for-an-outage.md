@@ -14,6 +14,6 @@ A follower whose clock returns to where it was before a step back now reports th
 
 **Cost.** A virtual machine that is paused while its node is down loses that time from its boot clock. The cluster then keeps its own time, with a warning, as it does if the nodes were running. A restart of all nodes no longer makes a step back believed at once: close an epoch with `at=now`. Tests that stand in for an outage by shifting the clocks must now void the note too.
 
-**What is left.** After a reboot of all machines, only the clocks say how long they were off. ATTEMPT
+**What is left.** After a reboot of all machines, only the clocks say how long they were off. We tried [a refusal](../../experiments/long-outages-need-confirming.patch): an outage of over half an hour counts as a leap until `at=now` confirms it. That ends the wrong answer, and breaks promise 5. Seven tests failed. After a true outage of a day, closes were refused with no operator, and where one machine had run on they were a day late. Any other bound only moves that to longer outages, and lets shorter leaps through.
 
 **Tests.** `a_leap_while_every_node_is_down_is_not_believed_if_their_machines_have_run_on`, the three after it, and `test_a_leap_while_every_node_is_down_lapses_nothing_if_the_machines_have_run_on`. `known_bug_a_leap_during_a_reboot_of_every_machine_is_believed` shows what is left.

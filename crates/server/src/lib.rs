@@ -76,5 +76,5 @@ pub use tidewater_ledger::{
     ANCESTOR_BOOKMARK, LostCheckpoint, MissingBatch, ORDERS_SINCE_FORMAT, SALVAGE_BOOKMARK,
     SalvageReport,
 };
-pub use tidewater_ledger::{OLDEST_FORMAT, latest_format};
+pub use tidewater_ledger::{KEPT_BACKUPS_FORMAT, OLDEST_FORMAT, latest_format};
 pub use tidewater_pool::chore::ask_of_every_thread;

@@ -4,6 +4,7 @@ use serde::Serialize;
 use tidewater_ledger::State;
 use utoipa::ToSchema;
 
+use super::coverage::is_on_offer;
 use crate::config::ArchiveSettings;
 use crate::timings::LATE_ARCHIVE;
 
@@ -32,7 +33,8 @@ impl ArchiveReport {
         let backup_age_seconds = state.periodic_backup_age();
         let restorable = backup_age_seconds.and(backups.archive()).and_then(|it| it.restorable());
         // The epochs before a later backup cannot be restored until the kept one is written.
-        let restorable = restorable.filter(|_| state.kept_backups().is_empty());
+        let restorable =
+            restorable.filter(|_| state.kept_backups().keys().all(|&id| is_on_offer(state, id)));
         ArchiveReport {
             url: settings.url.to_string(),
             epoch: restorable.map(|epoch| epoch.0),

@@ -10,7 +10,9 @@ use std::time::Instant;
 use anyhow::{Context, Result, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tidewater_server::{BuildObjection, Config, OLDEST_FORMAT, ORDERS_SINCE_FORMAT, latest_format};
+use tidewater_server::{
+    BuildObjection, Config, KEPT_BACKUPS_FORMAT, OLDEST_FORMAT, ORDERS_SINCE_FORMAT, latest_format,
+};
 
 use crate::client::Client;
 use crate::comparison::SameAs;
@@ -28,8 +30,8 @@ pub struct Handover {
     /// pinned to that epoch, and come later, are refused
     #[arg(long)]
     close: bool,
-    /// Leave the open epoch for a producer to close. Look-ups get 503 until then. With manual epochs,
-    /// either this or --close is required
+    /// Leave the open epoch for a producer to close. With manual epochs, either this or --close is required
+    /// if look-ups would get 503 until then
     #[arg(long, conflicts_with = "close")]
     keep_open: bool,
     /// If the new build must replay announced epochs, and gives other digests, begin a new history and do not
@@ -144,6 +146,11 @@ impl Handover {
         // The cluster hands over only to a build that names its format, so this names the nearest it opens.
         let running = client.get_json::<Builds>("/v1/build").await?;
         let theirs = running.disk_format.unwrap_or(15);
+        let lacks_answers = !job.answers_about(theirs);
+        let needs_close = lacks_answers && !self.keep_open && config.epoch_every.0.is_none();
+        if theirs < KEPT_BACKUPS_FORMAT && running.build != ours {
+            check_archive(&client).await?;
+        }
         // The nodes of the first release of format 16 do not refuse this. Format 15 had no collections.
         let is_unchecked =
             equal_answers && same_as.is_none() && theirs > 15 && running.build != ours;
@@ -172,7 +179,7 @@ impl Handover {
                 "this cluster's release is too old to run beside this one; leave out --rolling"
             );
             ensure!(
-                self.keep_open || config.epoch_every.0.is_some(),
+                !needs_close,
                 "this cluster's epochs are manual, and the new build answers no look-up until one is \
                  closed after it has taken over; add --keep-open, and have a producer close one"
             );
@@ -198,7 +205,7 @@ impl Handover {
             "a rolling upgrade away from this build is under way; call it off with `resume`"
         );
         ensure!(
-            self.close || self.keep_open || config.epoch_every.0.is_some(),
+            self.close || !needs_close,
             "this cluster's epochs are manual, and the new build answers no look-up until one is \
              closed; add --close to close the open epoch now, or --keep-open if a producer will"
         );
@@ -241,14 +248,26 @@ impl Handover {
             words +=
                 " It must first give the old build's latest digests, or it is refused in its turn.";
         }
-        words += &format!(" Its answers begin with epoch {first}.");
-        if !self.close {
+        if lacks_answers {
+            words += &format!(" Its answers begin with epoch {first}.");
+        }
+        if lacks_answers && !self.close {
             words += " Look-ups get 503 until that is closed; if nothing else will close it, run this \
                       again with --close.";
         }
         tell(self.json, &json!({ "done": true, "build": ours }), &words);
         Ok(())
     }
+}
+
+/// Before format 19 only one node can keep the new build's first backup for the store, and that node is to be restarted.
+async fn check_archive(client: &Client) -> Result<()> {
+    let status = client.get_json::<serde_json::Value>("/v1/status").await?;
+    let Some(trouble) = status["archive"]["trouble"].as_str() else { return Ok(()) };
+    bail!(
+        "the archive would lose the new build's first epochs, so nothing was changed; mend its store, or take \
+         `[archive]` out of cluster.toml and restart the nodes ({trouble})"
+    )
 }
 
 impl Resume {

@@ -156,6 +156,7 @@ impl Version {
             let factor =
                 if matches!(self, Version::Doubled | Version::DoubledTotal) { 2 } else { 1 };
             scope.answer("share", move |_, people: u64| 60 * factor / people);
+            scope.answer("count", |_, from: u64| count_down(from));
             let now = || UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
             let keep = |&cents: &u64, kept: &mut Kept, _| {
                 *kept = Kept(cents);
@@ -201,6 +202,7 @@ impl Version {
         };
         let routes = OpenApiRouter::new()
             .route("/share/{epoch}/{people}", get(share))
+            .route("/count/{from}", get(count))
             .route("/unread", get(unread))
             .route("/twice", get(twice))
             .route("/latest", get(latest))
@@ -220,6 +222,11 @@ async fn share(
     assert!(people < 100, "that is a crowd");
     let snapshot = workers.as_of(Some(Epoch(epoch))).await?;
     Ok(snapshot.ask::<_, u64>(WorkerId(0), "share", &people).await?.to_string())
+}
+
+/// A look-up whose worker recurses so many times.
+async fn count(State(workers): State<Workers>, Path(from): Path<u64>) -> Result<String, Problem> {
+    Ok(workers.as_of(None).await?.ask::<_, u64>(WorkerId(0), "count", &from).await?.to_string())
 }
 
 /// A look-up of two steps. In between it makes the file `asked`, and waits for the file `go`.

@@ -166,6 +166,20 @@ fn known_bug_a_job_that_overflows_its_stack_stops_the_nodes_that_meet_it() {
     assert!(nodes.iter_mut().all(|node| node.is_alive()), "a node has stopped");
 }
 
+#[test]
+#[should_panic(expected = "a node has stopped")]
+fn known_bug_a_look_up_that_overflows_its_stack_stops_its_node() {
+    let site = Site::new();
+    let mut nodes = site.form(First);
+    site.pay(0, 5);
+    wait_until("it answers", || site.get(0, "/count/3") == (200, "3".to_owned()));
+    wait_until("the look-up has failed", || {
+        let (status, _) = site.get(0, &format!("/count/{BOTTOMLESS}"));
+        assert!(nodes.iter_mut().all(Running::is_alive), "a node has stopped");
+        status == 500
+    });
+}
+
 fn overflow_and_cure(cents: u64) {
     let mut site = Site::new();
     site.ignores_alarms = true;
