@@ -152,12 +152,12 @@ def test_a_backup_keeps_its_epoch_while_checkpoints_trim_it_and_another_node_is_
     sites(empty=True).restore(s3.url, last).pass_epochs(1)
 
 
-def test_a_backup_and_a_restore_both_outlast_the_killing_of_every_node(sites, s3):
+def test_a_backup_and_a_restore_both_outlast_the_killing_of_every_node(sites, s3, capfd):
     old = sites()
     last = old.pass_epochs(PAST_A_CHECKPOINT)[-1]
     s3.pause()
     backup = old.begin_backup(s3.url)
-    eventually(lambda: s3.has_unread_request() and old.metric("backup_pinned_bytes"))
+    eventually(lambda: s3.has_unread_request() and "offered a backup" in capfd.readouterr().err)
     old.stop()
     old.start_all()
     s3.resume()

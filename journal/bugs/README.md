@@ -12,12 +12,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | Entry | In short |
 |---|---|
 | [a-move-changes-the-digest-of-colliding-ids](a-move-changes-the-digest-of-colliding-ids.md) | `export` and `load` change the digest if two text ids collide |
-| [a-new-clusters-first-batch-claimed-no-producer](a-new-clusters-first-batch-claimed-no-producer.md) | A new cluster's first batch can claim no producer |
 | [a-recovery-refuses-rows-that-need-a-price](a-recovery-refuses-rows-that-need-a-price.md) | A recovery refuses the rows that need a price |
 | [an-emptied-cluster-stays-nearly-full](an-emptied-cluster-stays-nearly-full.md) | An emptied cluster stays nearly full |
 | [failure-repeats-a-bulk-load](failure-repeats-a-bulk-load.md) | A failure during a bulk load repeats all of it |
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
-| [hung-readers-hold-up-look-ups](hung-readers-hold-up-look-ups.md) | One node's hung reading threads hold up every look-up |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [lossy-node-won-an-election](lossy-node-won-an-election.md) | A lossy node won an election, and the recovery was late |
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
@@ -35,6 +33,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 |---|---|
 | [a-conversion-outgrew-the-memory](a-conversion-outgrew-the-memory.md) | An upgrade that converts the graph outgrew the memory |
 | [a-false-leap-was-believed-for-having-lasted](a-false-leap-was-believed-for-having-lasted.md) | A false leap of the clocks was believed for having lasted |
+| [a-leap-passed-for-an-outage](a-leap-passed-for-an-outage.md) | A leap of the clocks passed for an outage |
 | [a-node-that-was-away-fetched-all-that-was-saved](a-node-that-was-away-fetched-all-that-was-saved.md) | A node that was away fetched all that was saved |
 | [a-repeat-under-one-gtid-showed-old-rows](a-repeat-under-one-gtid-showed-old-rows.md) | A repeat under one GTID showed old rows |
 | [a-slow-clock-in-a-bare-majority-stops-time](a-slow-clock-in-a-bare-majority-stops-time.md) | A slow clock in a bare majority stopped the closing times |
@@ -44,6 +43,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [debezium-skips-a-truncation](debezium-skips-a-truncation.md) | A truncation that Debezium skips leaves every link |
 | [history-filled-the-disks](history-filled-the-disks.md) | History filled the disks, and input stayed refused after it had expired |
 | [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
+| [hung-readers-hold-up-look-ups](hung-readers-hold-up-look-ups.md) | One node's hung reading threads hold up every look-up |
 | [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
 | [kafka-counts-flattened-events-as-inserts](kafka-counts-flattened-events-as-inserts.md) | Flattened Debezium events counted as inserts |
 | [load-advised-a-tag-that-removed-links](load-advised-a-tag-that-removed-links.md) | `load` refused a repeat, and its advice removed links |
@@ -77,6 +77,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | Entry | In short |
 |---|---|
 | [a-backlog-never-drained](a-backlog-never-drained.md) | A backlog never drained |
+| [a-backup-failed-with-its-nodes-store](a-backup-failed-with-its-nodes-store.md) | A request for a backup failed if only its node could not use the store |
 | [a-backup-on-a-bare-mount-point-succeeded](a-backup-on-a-bare-mount-point-succeeded.md) | A backup to a bare mount point succeeded |
 | [a-backup-was-built-on-a-damaged-file](a-backup-was-built-on-a-damaged-file.md) | A backup succeeded on top of a damaged file |
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
@@ -88,6 +89,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-dry-run-passed-what-load-refused](a-dry-run-passed-what-load-refused.md) | A dry run passed events that `load` refused |
 | [a-false-leap-lapsed-sightings-for-good](a-false-leap-lapsed-sightings-for-good.md) | A false leap of the clocks lapsed sightings for good |
 | [a-few-removals-killed-a-full-node](a-few-removals-killed-a-full-node.md) | A few removals killed a full node at every replay |
+| [a-first-backup-of-a-leap-barred-restores-by-time](a-first-backup-of-a-leap-barred-restores-by-time.md) | A first backup that was made in a leap barred every restore by time |
 | [a-first-load-of-many-merchants-outgrows-the-forecast](a-first-load-of-many-merchants-outgrows-the-forecast.md) | A first load of many merchants outgrew the memory forecast |
 | [a-first-start-that-stopped-bound-the-connector](a-first-start-that-stopped-bound-the-connector.md) | A first start that applied nothing stopped the connector for good |
 | [a-flagged-giant-took-fewer-sightings](a-flagged-giant-took-fewer-sightings.md) | A giant with many flags took a third fewer sightings |
@@ -106,7 +108,10 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-leaders-racing-clock-stopped-all-commits](a-leaders-racing-clock-stopped-all-commits.md) | A leader's racing clock stopped all commits |
 | [a-long-list-of-ignored-accounts-was-refused](a-long-list-of-ignored-accounts-was-refused.md) | A list of 300 ignored accounts was refused for good |
 | [a-long-recovery-left-survivors-idle](a-long-recovery-left-survivors-idle.md) | A long recovery left a third of the survivors idle |
+| [a-look-up-failed-when-workers-moved](a-look-up-failed-when-workers-moved.md) | A look-up failed if workers moved in the middle of it |
 | [a-misspelt-field-of-json-events-lost-links](a-misspelt-field-of-json-events-lost-links.md) | A misspelt field of JSON events lost links |
+| [a-narrow-token-could-silence-alerts](a-narrow-token-could-silence-alerts.md) | A sender of one input could silence every alert |
+| [a-new-clusters-first-batch-claimed-no-producer](a-new-clusters-first-batch-claimed-no-producer.md) | A new cluster's first batch could claim no producer |
 | [a-panic-in-the-forecast-ended-the-node](a-panic-in-the-forecast-ended-the-node.md) | A panic in a job's forecast ended the node |
 | [a-passed-snapshot-removed-nothing-in-silence](a-passed-snapshot-removed-nothing-in-silence.md) | A snapshot that a change had passed removed nothing, in silence |
 | [a-payer-could-stop-the-feed](a-payer-could-stop-the-feed.md) | A payer could stop the connector |
@@ -130,6 +135,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-row-number-hides-an-overlap](a-row-number-hides-an-overlap.md) | A row number hides the overlap of two exports |
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
 | [a-second-header-is-a-link](a-second-header-is-a-link.md) | With text ids, a second CSV header was loaded as a link |
+| [a-second-leap-was-refused-for-an-allowed-loss](a-second-leap-was-refused-for-an-allowed-loss.md) | `set-time-back` was refused for a loss that had been allowed |
 | [a-snapshots-floor-removed-rows-that-it-had](a-snapshots-floor-removed-rows-that-it-had.md) | A snapshot removed rows that it had |
 | [a-standbys-snapshot-left-its-older-rows](a-standbys-snapshot-left-its-older-rows.md) | A snapshot of a PostgreSQL standby left its older rows |
 | [a-start-synced-its-files-one-by-one](a-start-synced-its-files-one-by-one.md) | A start synced its files one by one |
@@ -156,7 +162,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [an-ordinary-row-passed-for-a-second-header](an-ordinary-row-passed-for-a-second-header.md) | An ordinary row passed for a second header |
 | [an-outages-backlog-stayed-refused](an-outages-backlog-stayed-refused.md) | An outage's backlog of sightings stayed refused while any other batch fitted |
 | [an-unlucky-link-passed-for-a-poor-one](an-unlucky-link-passed-for-a-poor-one.md) | An unlucky link passed for a poor one |
+| [an-untried-build-ended-the-way-back](an-untried-build-ended-the-way-back.md) | A build that had no trial ended the way back |
 | [an-update-without-its-old-pair-was-applied](an-update-without-its-old-pair-was-applied.md) | An update that did not show its old pair was applied without keys |
+| [an-upgrade-ended-the-rings-jobs-look-ups](an-upgrade-ended-the-rings-jobs-look-ups.md) | An upgrade ended the rings job's look-ups of earlier epochs |
 | [an-upgrade-just-after-a-checkpoint-is-refused](an-upgrade-just-after-a-checkpoint-is-refused.md) | An upgrade that was asked for just after a checkpoint was refused |
 | [an-upgrade-rewrites-a-final-alert](an-upgrade-rewrites-a-final-alert.md) | An upgrade from release b7f5093d rewrote a final alert |
 | [archive-began-without-its-store](archive-began-without-its-store.md) | Epochs were lost to an archive whose first backup could not be written |
@@ -297,6 +305,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [hung-saver-stops-input-each-time-it-is-taken-back](hung-saver-stops-input-each-time-it-is-taken-back.md) | A member whose saves hang stopped input each time that it was taken back |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
 | [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
+| [ids-were-forgotten-within-seconds](ids-were-forgotten-within-seconds.md) | A batch's id could be forgotten within seconds |
 | [ignoring-a-busy-account-took-quadratic-time](ignoring-a-busy-account-took-quadratic-time.md) | Ignoring a busy account took quadratic time |
 | [ignoring-all-columns-dropped-op-and-until](ignoring-all-columns-dropped-op-and-until.md) | `--ignore '*'` turned keyed deletes into links |
 | [incremental-snapshot-doubled-rows](incremental-snapshot-doubled-rows.md) | An incremental snapshot doubled every row |
@@ -658,6 +667,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [slow-counters-leave-no-majority](slow-counters-leave-no-majority.md) | A cluster had no majority while the kernel's counters were slow to read |
 | [slow-disks-stop-input-with-a-long-election-timeout](slow-disks-stop-input-with-a-long-election-timeout.md) | With a long `election_timeout`, slow disks stop all input |
 | [slow-increment-brings-a-full-save](slow-increment-brings-a-full-save.md) | A slow increment is followed by a full save in the other replica |
+| [slow-readers-kept-the-turns-of-look-ups](slow-readers-kept-the-turns-of-look-ups.md) | Slow readers of exports kept the turns of look-ups |
 | [slow-replica-lost-its-closing-times](slow-replica-lost-its-closing-times.md) | A restarted replica lost its closing times, and halted the job |
 | [slow-save-lets-input-pile-up](slow-save-lets-input-pile-up.md) | Input that goes on during a slow save piles up, and the next wait is for all of it |
 | [slow-upload-shields-a-slow-node](slow-upload-shields-a-slow-node.md) | One slow upload keeps the workers on a slow node |

@@ -9,7 +9,8 @@ Nodes were killed for memory if one started late. With no fault, the upgrade fin
 trial compared only digests, and nothing stopped a job that reserves memory.
 
 **Fix.** The ceiling on memory now holds for every job. With a late node, nodes of 1,212 MiB peaked at 1,198, none was
-killed, and the upgrade was undone. The script that first showed it expects the upgrade to end, and so still fails: the nodes of the new build stop, as they should, and it never starts the old program.
+killed, and the upgrade was undone. The script that first showed it expects the upgrade to end, and so still fails: the
+nodes of the new build stop, as they should, and it never starts the old program.
 
 **What is left.** A build that fits, but whose forecast is over the limit, still passes its trial. That was not tried:
 the forecast of a generation that has only just replayed is not yet a measurement, so it would undo sound upgrades. It

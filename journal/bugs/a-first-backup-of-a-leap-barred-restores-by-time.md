@@ -4,7 +4,8 @@
 
 **Found by** an independent test of the operator's tools.
 
-**How it showed.** An operator made a store's first backup during a false leap, and then set the time back. `form --at` refused every later time, as before the oldest epoch.
+**How it showed.** An operator made a store's first backup during a false leap, and then set the time back. `form --at`
+refused every later time, as before the oldest epoch.
 
 **Cause.** It took the first backup in the log for the oldest.
 

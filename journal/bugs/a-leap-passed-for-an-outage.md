@@ -4,16 +4,31 @@
 
 **Found by** an independent record of clients.
 
-**How it showed.** All nodes were stopped, and started with clocks that were far ahead. The next epoch lapsed every sighting. Two stalls had the same cause. A node that returned with a slightly slow clock stopped the closes of a bare majority. And if clocks had stepped back and the leader restarted, setting them right passed for a leap.
+**How it showed.** All nodes were stopped, and started with clocks that were far ahead. The next epoch lapsed every
+sighting. Two stalls had the same cause. A node that returned with a slightly slow clock stopped the closes of a bare
+majority. And if clocks had stepped back and the leader restarted, setting them right passed for a leap.
 
 **Cause.** What a node knew of the time died with its process.
 
-**Fix.** Linux has a clock that nobody can set, and that runs from the boot. A node notes the time that it expects against that clock, with the boot's id, in the file `tidewater-clock`. A run in the same boot goes on as if it had only been paused. So a true outage of any length is believed at once, and a leap is not. The note is written again only if the time steps.
+**Fix.** Linux has a clock that nobody can set, and that runs from the boot. A node notes the time that it expects
+against that clock, with the boot's id, in the file `tidewater-clock`. A run in the same boot goes on as if it had only
+been paused. So a true outage of any length is believed at once, and a leap is not. The note is written again only if
+the time steps.
 
-A follower whose clock returns to where it was before a step back now reports that as the time that it expects. So a majority knows it, though the leader has been rebooted.
+A follower whose clock returns to where it was before a step back now reports that as the time that it expects. So a
+majority knows it, though the leader has been rebooted.
 
-**Cost.** A virtual machine that is paused while its node is down loses that time from its boot clock. The cluster then keeps its own time, with a warning, as it does if the nodes were running. A restart of all nodes no longer makes a step back believed at once: close an epoch with `at=now`. Tests that stand in for an outage by shifting the clocks must now void the note too.
+**Cost.** A virtual machine that is paused while its node is down loses that time from its boot clock. The cluster then
+keeps its own time, with a warning, as it does if the nodes were running. A restart of all nodes no longer makes a step
+back believed at once: close an epoch with `at=now`. Tests that stand in for an outage by shifting the clocks must now
+void the note too.
 
-**What is left.** After a reboot of all machines, only the clocks say how long they were off. We tried [a refusal](../../experiments/long-outages-need-confirming.patch): an outage of over half an hour counts as a leap until `at=now` confirms it. That ends the wrong answer, and breaks promise 5. Seven tests failed. After a true outage of a day, closes were refused with no operator, and where one machine had run on they were a day late. Any other bound only moves that to longer outages, and lets shorter leaps through.
+**What is left.** After a reboot of all machines, only the clocks say how long they were off. We tried
+[a refusal](../../experiments/long-outages-need-confirming.patch): an outage of over half an hour counts as a leap until
+`at=now` confirms it. That ends the wrong answer, and breaks promise 5. Seven tests failed. After a true outage of a
+day, closes were refused with no operator, and where one machine had run on they were a day late. Any other bound only
+moves that to longer outages, and lets shorter leaps through.
 
-**Tests.** `a_leap_while_every_node_is_down_is_not_believed_if_their_machines_have_run_on`, the three after it, and `test_a_leap_while_every_node_is_down_lapses_nothing_if_the_machines_have_run_on`. `known_bug_a_leap_during_a_reboot_of_every_machine_is_believed` shows what is left.
+**Tests.** `a_leap_while_every_node_is_down_is_not_believed_if_their_machines_have_run_on`, the three after it, and
+`test_a_leap_while_every_node_is_down_lapses_nothing_if_the_machines_have_run_on`.
+`known_bug_a_leap_during_a_reboot_of_every_machine_is_believed` shows what is left.

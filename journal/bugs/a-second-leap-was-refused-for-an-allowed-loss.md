@@ -4,7 +4,8 @@
 
 **Found by** a review of [the fix before it](set-time-back-succeeded-without-the-sightings.md).
 
-**How it showed.** A leap lost a sighting, and the operator gave `--allow-loss`. After a second leap, which lost nothing, the command was refused for the same sighting.
+**How it showed.** A leap lost a sighting, and the operator gave `--allow-loss`. After a second leap, which lost
+nothing, the command was refused for the same sighting.
 
 **Cause.** Each worker kept the latest time that it had forgotten, and not in which leap.
 

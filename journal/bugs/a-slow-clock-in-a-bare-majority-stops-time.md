@@ -19,7 +19,9 @@ clock, whose answers are right.
 
 **Cost, and a second fix.** A slow clock and a lost node together stopped all closes, even without sightings. From
 format 20 the cluster [keeps its own time](../keeping-the-clusters-own-time.md), which
-`epochs_close_on_time_while_a_bare_majority_has_a_slow_clock` shows. Closes are still held if the slow node's machine has just been [rebooted](a-leap-passed-for-an-outage.md) and its clock is not behind the log, since the other node's clocks may have raced. That is
+`epochs_close_on_time_while_a_bare_majority_has_a_slow_clock` shows. Closes are still held if the slow node's machine
+has just been [rebooted](a-leap-passed-for-an-outage.md) and its clock is not behind the log, since the other node's
+clocks may have raced. That is
 `known_bug_no_epoch_closes_if_a_node_that_the_majority_needs_returns_with_a_slightly_slow_clock`.
 
 **What is left.** If all nodes are down for longer than the clock is slow, and only a bare majority comes back, nothing

@@ -29,7 +29,10 @@ Its first test failed once, when `status` already named the latest epoch, from t
 before that was not yet in the store. The test was given more waits, and a second reader rejected that. Now `status`
 holds the archive's epoch back until the kept backup and the log are both written.
 
-**What is left.** A cluster that is still in format 18 defers as before, since nodes of 0.5 cannot keep a state. So a change of build from 0.5 is now refused while the archive has trouble. That does not help if the store is lost afterwards, which `an_upgrade_from_0_5_leaves_a_gap_if_the_store_is_lost_meanwhile.py` shows. With `--before` it shows the refusal.
+**What is left.** A cluster that is still in format 18 defers as before, since nodes of 0.5 cannot keep a state. So a
+change of build from 0.5 is now refused while the archive has trouble. That does not help if the store is lost
+afterwards, which `an_upgrade_from_0_5_leaves_a_gap_if_the_store_is_lost_meanwhile.py` shows. With `--before` it shows
+the refusal.
 
 **Two finds by its tester.** An archive that had ever had a gap deferred nothing after a move, and counted no gap. Any
 earlier gap had passed for the reason that there was no archive. That is fixed:

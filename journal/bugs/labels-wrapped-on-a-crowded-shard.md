@@ -19,7 +19,9 @@ halts the job before the epoch is announced.
 
 **A state that has wrapped is refused.** On a real node that 0.6 had taken there, `upgrade` was undone with a message
 that names the cause, and 0.6 then exported all 2,402,000 links for a new cluster. But `node --upgrade` has no trial if
-a checkpoint covers every epoch. The format then rose before the job halted, which is [fixed too](an-untried-build-ended-the-way-back.md). We first tried to let the halted job export, by refusing later. That did not help, since a new build answered for no earlier epoch.
+a checkpoint covers every epoch. The format then rose before the job halted, which is
+[fixed too](an-untried-build-ended-the-way-back.md). We first tried to let the halted job export, by refusing later.
+That did not help, since a new build answered for no earlier epoch.
 
 **Tests.** The three in `tests/algorithm/labels.rs`. `Limits::tiny` now draws how many ports are narrow, so the random
 tests and the audit take the wide paths too. `labels_wrap_on_a_crowded_shard.py` is the case at its real size.

@@ -18,4 +18,7 @@ the leader. So from format 17 holds are logged too, and keep their announcements
 **Cost.** A restart or an election can prolong a hold by two minutes. Each held epoch costs a command every 20 s, and is
 kept up to 15 s longer.
 
-**The last fix.** A page did not wait for that command, so a read got `410` if every node died within a commit's time of its first page. The first page that holds an epoch now waits for it, unless its node has no majority. That puts one commit into that page, and none into other reads. The test is `test_a_paged_read_keeps_its_epoch_when_all_nodes_die_just_after_its_first_page`.
+**The last fix.** A page did not wait for that command, so a read got `410` if every node died within a commit's time of
+its first page. The first page that holds an epoch now waits for it, unless its node has no majority. That puts one
+commit into that page, and none into other reads. The test is
+`test_a_paged_read_keeps_its_epoch_when_all_nodes_die_just_after_its_first_page`.

@@ -38,5 +38,7 @@ follows the manual, and would then wait for ever.
 **What is left.** If every epoch is saved as the rollout begins, an operator who does not wait for readiness can still
 take the old build's nodes away. And nothing is kept before format 18, or on full disks. If the old build's nodes are
 then lost before the next epoch, one must be started with it again. To end that, the ledger would have to keep an
-earlier checkpoint and its input at all times. [We tried that](../../experiments/always-keep-an-epoch-to-try.patch), for as long as a checkpoint covers every epoch. The stall was gone, and six of the tests of nearly full disks failed: a save that is made to free room then frees none, so one cluster took only 3 batches, and two refused input for good.
+earlier checkpoint and its input at all times. [We tried that](../../experiments/always-keep-an-epoch-to-try.patch), for
+as long as a checkpoint covers every epoch. The stall was gone, and six of the tests of nearly full disks failed: a save
+that is made to free room then frees none, so those clusters refused input early.
 `known_bug_a_rollout_that_begins_with_every_epoch_saved_stalls_if_the_old_build_is_lost_at_once` shows it.

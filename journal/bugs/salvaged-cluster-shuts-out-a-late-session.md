@@ -27,4 +27,6 @@ knew, and must be taken. `there_is_no_deadline_for_a_session_that_no_survivor_sa
 ended name tells them apart, and that record is what is rationed. To refuse names without an id in every cluster would
 break producers that work today, and would not help a cluster that an earlier release filled.
 
-**Tried all the same.** [A patch](../../experiments/foreign-sessions-end.patch) has such sessions end as the cluster's own do. Their names are then forgotten, and four tests of salvages fail: an old session that no survivor saw gets `410` for batches that the salvage has lost.
+**Tried all the same.** [A patch](../../experiments/foreign-sessions-end.patch) has such sessions end as the cluster's
+own do. Their names are then forgotten, and four tests of salvages fail: an old session that no survivor saw gets `410`
+for batches that the salvage has lost.

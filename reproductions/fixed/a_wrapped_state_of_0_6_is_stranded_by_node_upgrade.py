@@ -70,4 +70,4 @@ with Site(1, "--workers", 124, "--epoch-every", "manual", program=RELEASED) as s
         verdict(False, f"release 0.6 did not come back: {site.log(0).splitlines()[-1]}")
     status, text = site.ask("GET", "/v1/outputs/links", seconds=120)
     links = text.count("\n") - 1
-    verdict(status == 200 and links == OLD // 2 + PARENTS + NEW, f"release 0.6 is back, and gives {status} with {links} links")
+    verdict(status == 200 and links == OLD // 2 + PARENTS + NEW, f"0.6 is back, and gives {status}: {links} links")

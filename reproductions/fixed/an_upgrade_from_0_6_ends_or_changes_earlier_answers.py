@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 # Runs only when named.
-"""Release 0.6, which $TIDEWATER_0_6 names, answers every kind of read about its last epochs. This build must give the same
-answers about those once it has taken over, and again after it has saved and restarted.
+"""Release 0.6, which $TIDEWATER_0_6 names, answers every kind of read about its last epochs. This build must
+give the same answers about those once it has taken over, and again after it has saved and restarted.
 
 The cluster has text ids and every input. `--rolling` upgrades one node at a time, and `--control` only restarts them.
 """

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""The idle reading threads of one node of three freeze. Look-ups must be answered all the same. The threads are held with
-ptrace, and with --control they are left alone.
+"""The idle reading threads of one node of three freeze. Look-ups must be answered all the same. The threads are
+held with ptrace, and with --control they are left alone.
 """
 
 import ctypes

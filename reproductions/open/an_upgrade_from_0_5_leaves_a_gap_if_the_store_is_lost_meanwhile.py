@@ -58,7 +58,7 @@ with tempfile.TemporaryDirectory() as scratch:
         if within(90, lambda: (site.status()["archive"]["epoch"] or 0) > open_epoch) is None:
             cannot_tell("the archive did not catch up")
 
-    new = Site(1, "--workers", 4)
+    new = Site(1, "--workers", 4, "--epoch-every", "200ms")
     try:
         new.start(0)
         code, said = new.command("form", new.dir, "--from", url, "--at", wanted["closed_at"], "--json")

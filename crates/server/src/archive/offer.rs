@@ -45,6 +45,7 @@ async fn begin_or_offer(copier: Arc<Copier>, url: String) -> Result<u64, Failure
         unreachable!("a backup begins with the state")
     };
     let id = OwnBackup::of(copier.clone(), url.clone(), KeptBackup { job, state }).id();
+    info!(id, url, "offered a backup to any node that can use the store");
     tokio::spawn(fail_unless_adopted(copier, url, id));
     Ok(id)
 }
