@@ -71,6 +71,10 @@ class Site(Cluster):
         assert restored["cluster"] == announcement.cluster != expected.cluster
         return self
 
+    def trust_order(self):
+        subprocess.run([PROGRAM, "trust-order", "--to", ",".join(self.addresses)], check=True)
+        return self
+
     def ask(self, path, body=None, node=0):
         data = None if body is None else json.dumps(body).encode()
         request = urllib.request.Request(f"http://{self.addresses[node]}{path}", data)
@@ -91,7 +95,9 @@ class Site(Cluster):
         self.ask(f"/v1/bookmarks?name={name}&version={version}&value={value}", {})
 
     def bookmarks(self):
-        return {it["name"]: it["value"] for it in self.client().get("/v1/bookmarks")["bookmarks"]}
+        """All but the one that every restore and salvage adds."""
+        found = self.client().get("/v1/bookmarks")["bookmarks"]
+        return {it["name"]: it["value"] for it in found if it["name"] != "load-resent-order"}
 
     def await_archive(self, announcement):
         eventually(lambda: self.status()["archive"]["epoch"] == announcement.epoch)

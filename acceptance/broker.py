@@ -5,6 +5,7 @@ import json
 import socket
 import subprocess
 import threading
+from pathlib import Path
 
 import kafka
 from cluster import PROGRAM, TOOLS, eventually, free_ports
@@ -35,6 +36,13 @@ controller.listener.names=CONTROLLER
 listeners=PLAINTEXT://127.0.0.1:{port}
 log.dirs={folder}/data
 """
+
+
+def with_settings(flags: list[str]) -> list[str]:
+    """Adds the right settings to the flags of a connector of Debezium's events, unless they name others."""
+    if "--debezium-set-up" not in flags or {"--kafka-connect", "--debezium-settings"} & set(flags):
+        return flags
+    return [*flags, "--debezium-settings", str(Path(__file__).with_name("debezium.properties"))]
 
 
 class Broker:
@@ -191,6 +199,7 @@ class Topic:
         brokers, nodes = (through or self.broker).address, ",".join(cluster.addresses)
         source = ["--properties", properties] if properties else ["--brokers", brokers]
         command = [PROGRAM, "kafka", *source, "--topic", self.name, "--to", nodes, *self.assurances, *flags]
+        command = with_settings(command) if options.get("executable", PROGRAM) == PROGRAM else command
         self.connectors.append(subprocess.Popen(command, **options))
         return self.connectors[-1]
 

@@ -237,15 +237,21 @@ def test_a_connector_that_has_sent_signed_rows_goes_on_with_them_only_if_told(si
     assert "has no record of them" in said and "was ever applied" not in said
 
 
-def test_the_changes_that_follow_a_snapshot_of_a_standby_replace_its_older_rows(sites: Sites, topic: Topic) -> None:
+def test_a_snapshot_of_a_standby_needs_a_word_and_later_changes_replace_its_older_rows(
+    sites: Sites, topic: Topic
+) -> None:
     def read_at(at: int, keyed: tuple[bytes, bytes]) -> tuple[bytes, bytes]:
         return json.dumps(json.loads(keyed[0]) | {"ts_ms": at}).encode(), keyed[1]
 
     tally, update = Tally(site := sites(nodes=1)), event("u", 20, 1, link(2))
     topic.connect(site, SET_UP)
     after_writing(topic, tally, read_at(20, update))
+    topic.disconnect()
     older = event("r", 10, 1, link(1), snapshot="true", ts_ms=50, txId=None)
     topic.write([read_at(50, older), read_at(60, update), read_at(7000, event("c", 7000, 3, link(3)))], partition=0)
+    assert "read a PostgreSQL standby" in refusal(topic, site, SET_UP)
+    assert (tally.count(), set(linked(site))) == (1, {2})
+    topic.connect(site, SET_UP, "--set-aside-before", "0:2")
     eventually(lambda: tally.count() and 3 in linked(site))
     assert set(linked(site)) == {2, 3}
 

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-from backup_sites import Site, result_of
+from backup_sites import Site
 from broker import Topic
 from cluster import eventually
 from connector import Tally
@@ -37,9 +37,9 @@ def test_known_bug_a_flattened_update_with_no_schema_or_key_keeps_its_old_link(s
     check(sums(site), right={2: 1}, known={1: 1, 2: 1})
 
 
-def test_known_bug_a_truncation_that_debezium_skips_leaves_every_link(sites: Sites, topic: Topic) -> None:
+def test_known_bug_a_truncation_that_debezium_once_skipped_leaves_every_link(sites: Sites, topic: Topic) -> None:
     tally = Tally(site := sites(nodes=1))
-    # The table is truncated between the two inserts.
+    # The table is truncated between the two inserts, and Debezium's settings are put right before the connector starts.
     for to in 1, 2:
         event = {"op": "c", "after": {"from": 0, "to": to}, "source": {"connector": "postgresql", "lsn": to}}
         topic.write([json.dumps(event).encode()], partition=0, key=b'{"to":%d}' % to)
@@ -58,26 +58,12 @@ def test_known_bug_a_blocking_snapshot_whose_changes_are_slow_to_follow_shows_an
     check(set(after_writing(topic, tally, event("u", 20, 1, link(2)))), right={3}, known={2})
 
 
-def test_known_bug_a_failover_that_repeats_the_middle_of_a_transaction_further_on_shows_an_older_row(
-    sites: Sites, topic: Topic
-) -> None:
-    def change(to: int, pos: int) -> tuple[bytes, bytes]:
-        return event("u", 5, 1, link(to), connector="mysql", gtid="uuid:7", file="bin.1", pos=pos)
-
-    tally = Tally(site := sites(nodes=1))
-    topic.connect(site, "--debezium-set-up")
-    for to in 1, 2, 3:
-        after_writing(topic, tally, change(to, 100 + to))
-    check(set(after_writing(topic, tally, change(2, 902))), right={3}, known={2})
-
-
-def test_known_bug_a_snapshot_of_one_row_may_keep_the_rows_that_it_lacks(sites: Sites, topic: Topic) -> None:
+def test_known_bug_a_snapshot_of_an_empty_table_keeps_the_rows_that_it_lacks(sites: Sites, topic: Topic) -> None:
     tally = Tally(site := sites(nodes=1))
     topic.connect(site, "--debezium-set-up")
     after_writing(topic, tally, event("c", 1, 1, link(1)))
-    # Another table has the row that is marked as the last.
-    after_writing(topic, tally, event("r", 10, 2, link(2), snapshot="first"))
-    check(set(after_writing(topic, tally, event("c", 20, 3, link(3)))), right={2, 3}, known={1, 2, 3})
+    # The row is deleted unseen, and the snapshot writes no record.
+    check(set(after_writing(topic, tally, event("c", 20, 3, link(3)))), right={3}, known={1, 3})
 
 
 def test_known_bug_a_snapshot_that_shows_no_sign_of_a_standby_leaves_older_rows(sites: Sites, topic: Topic) -> None:
@@ -99,24 +85,6 @@ def test_known_bug_a_snapshot_removes_a_row_whose_commit_waits_for_a_standby(sit
     # The insert is in the log, and not yet visible.
     after_writing(topic, tally, event("c", 10, 1, link(1)))
     check(set(after_a_snapshot(topic, tally, event("r", 20, 2, link(2), snapshot="last"))), right={1, 2}, known={2})
-
-
-def test_known_bug_a_restored_cluster_takes_batches_that_are_resent_in_another_order(
-    sites: Sites, folder: Path
-) -> None:
-    def send(site: Site, *inputs: str) -> set[int]:
-        client = site.client()
-        for name in inputs:
-            epoch = client.send([(0, 1, 1) if name == "links" else (0, 1)], input=name, batch_id=(name, 0))
-            client.close(epoch)
-            client.wait_for(epoch)
-        return set(sums(site))
-
-    (old := sites(nodes=1)).pass_epochs(1)
-    old.back_up(folder.as_uri())
-    right = send(old, "links", "unlinks")
-    result_of((new := sites(nodes=1, empty=True)).begin_restore(folder.as_uri()))
-    check(send(new, "unlinks", "links"), right=right, known={1})
 
 
 def test_known_bug_a_move_changes_the_digest_of_an_id_that_has_collided(tmp_path: Path) -> None:

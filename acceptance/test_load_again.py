@@ -1,5 +1,6 @@
 """`load` succeeds only if its rows are in force, in their order, whatever came before."""
 
+import itertools
 import json
 import os
 import random
@@ -115,6 +116,16 @@ def test_known_bug_a_late_repeat_of_a_removal_needs_skip_loaded(node: Loader) ->
         node.load("a.csv")
 
 
+def record_as_release_0_6(node: Loader, **changes: int) -> str:
+    """Rewrites the only file's record, and returns its name."""
+    (record,) = (it for it in bookmarks(node, "load-") if not str(it["name"]).startswith("load-rows-"))
+    value = json.loads(str(record["value"])) | changes
+    del value["writing"]
+    query = urlencode({"name": record["name"], "version": int(str(record["version"])) + 1, "value": json.dumps(value)})
+    assert node.request("POST", f"/v1/bookmarks?{query}").status == 200
+    return str(record["name"])
+
+
 def begin_as_release_0_6(node: Loader, first: str, rest: str, is_recorded: bool) -> None:
     """Leaves `log.csv` unfinished, with all the rows of its `first` batch applied."""
     first = "op,from,to,until\n" + first
@@ -122,13 +133,32 @@ def begin_as_release_0_6(node: Loader, first: str, rest: str, is_recorded: bool)
     with refusing(node, 403, "forbidden", lambda method, _: method == "PUT"):
         node.refuse("unfinished", "log.csv", *LOG)
     node.address = node.client.addresses[0]
-    (record,) = (it for it in bookmarks(node, "load-") if not str(it["name"]).startswith("load-rows-"))
-    producer = str(record["name"]).replace("@pair_changes", "-0")
+    producer = record_as_release_0_6(node, batches=int(is_recorded)).replace("@pair_changes", "-0")
     assert node.request("PUT", f"/v1/inputs/pair_changes/batches/{producer}/0", first.encode()).status == 200
-    if is_recorded:
-        value = json.dumps(json.loads(str(record["value"])) | {"batches": 1})
-        query = urlencode({"name": record["name"], "version": int(str(record["version"])) + 1, "value": value})
-        assert node.request("POST", f"/v1/bookmarks?{query}").status == 200
+
+
+@pytest.mark.parametrize("is_recorded", [False, True])
+def test_the_part_of_a_log_that_release_0_6_sent_is_put_in_order(node: Loader, is_recorded: bool) -> None:
+    begin_as_release_0_6(node, "add,1,2,\nadd,3,4,\nadd,5,6,\nunlink,1,2,\nunlink,3,4,\nadd,3,4,\n", "", is_recorded)
+    node.load("log.csv", node.write("next.csv", "op,from,to,until\nadd,3,4,\nadd,7,8,\n"), *LOG, "--allow-overlap")
+    assert node.rows() == [(3, 4, 2), (5, 6, 1), (7, 8, 1)]
+
+
+@pytest.mark.parametrize(("name", "text"), [("links", "from,to\n7,9\n"), ("sightings", f"from,to,until\n7,9,{FAR}\n")])
+@pytest.mark.parametrize("is_undone_first", [False, True])
+def test_a_folders_file_that_release_0_6_loaded_is_checked_until_a_command_has_passed(
+    node: Loader, name: str, text: str, is_undone_first: bool
+) -> None:
+    words = "inbox", "--input", name
+    node.write("inbox/monday.csv", text)
+    node.load(*words)
+    record_as_release_0_6(node)
+    if is_undone_first:
+        unlink(node)
+        node.refuse("would now change the link between `7` and `9`", *words)
+    node.load(*words, *["--skip-loaded"] * is_undone_first)
+    unlink(node)
+    assert "loaded already" in node.load(*words)
 
 
 @pytest.mark.parametrize("is_recorded", [False, True])
@@ -136,13 +166,6 @@ def test_a_log_that_release_0_6_began_is_finished_and_its_unlinks_hold(node: Loa
     begin_as_release_0_6(node, "add,1,2,\n" + "add,3,4,\n" * 63_999, "unlink,1,2,\nadd,5,6,\n", is_recorded)
     node.load("log.csv", *LOG)
     assert node.rows() == [(3, 4, 63_999), (5, 6, 1)]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="applied batches are not put in order")
-def test_known_bug_the_part_of_a_log_that_release_0_6_sent_stays_out_of_order(node: Loader) -> None:
-    begin_as_release_0_6(node, "add,1,2,\nunlink,1,2,\n", "", is_recorded=False)
-    node.load("log.csv", *LOG)
-    assert node.rows() == []
 
 
 @pytest.mark.parametrize(
@@ -321,3 +344,11 @@ def test_a_folder_of_many_files_is_marked_and_recorded_a_part_at_a_time(node: Lo
     node.write("many/2002.csv", "from,to\n4004,4005\n")
     node.load("many")
     assert (node.rows(), count("loading-")) == ([(2 * it, 2 * it + 1, 1) for it in range(2003)], 0)
+
+
+def test_a_refusal_after_the_first_2000_files_says_that_those_are_saved(node: Loader) -> None:
+    for it in range(2001):
+        node.write(f"many/{it:04}.csv", f"from,to\n{2 * it},{2 * it + 1}\n")
+    asked = itertools.count()
+    with refusing(node, 409, "conflict", lambda _, path: path.startswith("/v1/closing") and next(asked) > 0):
+        node.refuse("the first 2000 files are saved, and the load is unfinished", "many", "--at", "2020-01-01T00:00:00Z")

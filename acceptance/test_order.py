@@ -147,7 +147,7 @@ def test_rows_that_are_resent_in_their_order_after_a_restore_give_the_same_answe
     steps = [step for account in range(0, 12, 2) for step in history(account, 8)]
     new = sites("--keep", "1h", nodes=3, epoch_every="200ms", empty=True)
     assert new.begin_restore(folder.as_uri()).wait() == 0
-    for site in old, new:
+    for site in old, new.trust_order():
         client = site.client()
         for sequence, (input, row) in enumerate(steps):
             client.send([row], input=input, batch_id=("desk", sequence))

@@ -85,7 +85,7 @@ def test_a_restore_asks_for_the_old_settings_and_resending_gives_the_old_result(
 
     timed = sites(*FLAGS, epoch_every="1s", nodes=1, empty=True)
     result_of(timed.begin_restore(url))
-    client = timed.client()
+    client = timed.trust_order().client()
     for epoch in [1, 2]:
         joined = [client.send(rows, input=name, batch_id=("desk", epoch)) for name, rows in HISTORY[epoch].items()]
         announcement = client.wait_for(max(joined))

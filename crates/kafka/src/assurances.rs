@@ -17,7 +17,7 @@ pub struct Assurances {
     #[arg(long)]
     pub apply_late_unlinks: bool,
     /// Your word that the topic is a table's, and that Debezium has always had the settings that docs/kafka.md
-    /// requires. Its events need this. A new connector of links or sightings then keeps each row under its key
+    /// requires. Its events need this, and --kafka-connect or --debezium-settings. A new connector of links or sightings then keeps each row under its key
     #[arg(long)]
     pub debezium_set_up: bool,
     /// Add and take back Debezium's rows, without their keys, as a table with a `delta` or no primary key needs

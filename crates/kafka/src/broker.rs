@@ -24,6 +24,6 @@ pub use self::brokers::Brokers;
 pub use self::group::Group;
 pub use self::native::Mark;
 pub use self::partition::Partition;
-pub use self::properties::Properties;
+pub use self::properties::{Properties, properties_in};
 pub use self::transactions::{Failure, LARGEST_RECORD, Transactions};
 pub use self::witnesses::Witness;

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::OptionFuture;
 use tidewater::{EventOptions, Job, Target};
 use tokio::sync::watch;
 
@@ -24,7 +25,7 @@ use crate::progress::Progress;
 use crate::registry::Registry;
 use crate::roster::Roster;
 use crate::round::{Part, Round};
-use crate::settings::{self, Settings};
+use crate::settings::{Places, Settings};
 use crate::sieve::Sieve;
 use crate::source::Source;
 use crate::supply::Supply;
@@ -69,9 +70,8 @@ pub struct Kafka {
     /// Where Avro's schemas are [default: `schema.registry.url` in --properties]
     #[arg(long, value_name = "URL")]
     schema_registry: Option<String>,
-    /// Debezium's connector, such as `http://HOST:8083/connectors/NAME`. Stop whenever its settings are wrong
-    #[arg(long, value_name = "URL", value_parser = settings::url_of, requires = "debezium_set_up")]
-    kafka_connect: Vec<reqwest::Url>,
+    #[command(flatten)]
+    debezium: Places,
     /// Starts the names of the connector's own topics [default: the name of --topic]
     #[arg(long)]
     name: Option<String>,
@@ -168,6 +168,11 @@ impl Kafka {
         let wants_keys = debezium_set_up
             && mapping.may_be_keyed(&job)
             && !(no_keys || reused_keys || self.hints.plain_rows);
+        // This comes first, since the advice below may be to move to keys.
+        ensure!(
+            !wants_keys || self.also.is_empty(),
+            "unlinks do not clear keyed rows, so --also with --debezium-set-up needs --no-keys"
+        );
         // The cluster has no keys for the rows that were sent without.
         mapping.is_keyed = wants_keys
             && head.is_none_or(|it| it.main.mapping.is_keyed || !it.has_begun() || move_to_keys);
@@ -179,15 +184,14 @@ impl Kafka {
             mapping.is_keyed || self.hints.soft_deletes.is_none(),
             "--soft-deletes needs keyed rows, which a new connector of links or sightings sends with --debezium-set-up"
         );
-        ensure!(
-            !mapping.is_keyed || self.also.is_empty(),
-            "unlinks do not clear keyed rows, so --also with --debezium-set-up needs --no-keys"
-        );
         if head.is_some_and(|it| it.keyed_from.is_some()) {
             moving::remind(client, name, &mapping.input).await?;
         }
         ensure!(mapping.is_keyed || !wants_keys, moving::offer(topic, &mapping.input));
-        let settings = Settings::check(&self.kafka_connect, mapping.is_keyed).await?;
+        let settings = match debezium_set_up {
+            true => Some(Settings::check(&self.debezium, mapping.is_keyed).await?),
+            false => None,
+        };
         let announcements = own("announcements").await?;
         let cluster = client.cluster().context("the cluster did not give its id")?;
         if progress.head().is_some_and(|it| it.round.cluster != cluster) {
@@ -214,8 +218,8 @@ impl Kafka {
         intake.claim_cluster().await?;
         eprintln!("reading changes from `{topic}`, and announcing to `{name}.announcements`");
         let publish = publisher::run(epochs, &announcements, intake.offsets());
-        tokio::try_join!(intake.run(), publish, self.write_alerts(brokers, name), settings.watch())
-            .map(drop)
+        let watch = async { OptionFuture::from(settings.map(Settings::watch)).await.transpose() };
+        tokio::try_join!(intake.run(), publish, self.write_alerts(brokers, name), watch).map(drop)
     }
 
     /// Each one's input and name. The main one is first.

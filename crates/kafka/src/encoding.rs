@@ -30,7 +30,7 @@ pub use self::change::{Change, Does, Identity, Origin, Reading};
 pub use self::debezium::DOUBTFUL_OLD_ROW;
 pub use self::decoder::{Decoder, Schema, Schemas, schema_id};
 pub use self::event::{Event, EventId, Kind, Reach, RowHash, Writing};
-pub use self::key::{Filler, KeyForm};
+pub use self::key::{Filler, Key, KeyForm};
 pub use self::sightings::Sightings;
 pub use self::stamp::{Stamp, Steps};
 pub use self::table_name::TableName;

@@ -13,12 +13,13 @@ use crate::encoding::Kind;
 use crate::keys::KeyColumn;
 use crate::late::LookBack;
 use crate::mapping::Mapping;
-use crate::mirror::Mirror;
+use crate::mirror::{Doubt, Mirror};
 use crate::pairs::{Cleared, Pair, PairRows};
 use crate::quiet::Quiet;
 use crate::recall::Recall;
 use crate::record::{Found, Records};
 use crate::repeats::{Findings, Premises};
+use crate::resumption::Resumptions;
 use crate::round::{Part, Span};
 use crate::sieve::{Rules, Sieve, Sifted};
 use crate::source::Source;
@@ -34,6 +35,7 @@ pub struct Feed<'a> {
     recall: Recall,
     look_back: LookBack,
     quiet: Quiet,
+    resumptions: Resumptions,
     /// The events since their counts were last written, and when that was.
     untold: (Tally, Option<Instant>),
 }
@@ -54,8 +56,19 @@ impl<'a> Feed<'a> {
         assurances: Assurances,
         name: &'a str,
     ) -> Self {
-        let (recall, look_back, quiet, untold) = Default::default();
-        Self { source, sieve, mapping, assurances, name, recall, look_back, quiet, untold }
+        let (recall, look_back, quiet, resumptions, untold) = Default::default();
+        Self {
+            source,
+            sieve,
+            mapping,
+            assurances,
+            name,
+            recall,
+            look_back,
+            quiet,
+            resumptions,
+            untold,
+        }
     }
 
     pub fn topic(&self) -> &'a str {
@@ -132,13 +145,19 @@ impl<'a> Feed<'a> {
     }
 
     /// Fails where keyed rows might show an old link again, or keep a deleted one.
-    pub fn refuse_unordered(&self, Portion { sifted, .. }: &Portion) -> Result<()> {
+    pub async fn refuse_unordered(&mut self, Portion { sifted, .. }: &Portion) -> Result<()> {
         let topic = self.topic();
         ensure!(
             self.assurances.never_repeats || !sifted.needs_no_repeats,
             "the events of `{topic}` have no place in a log, being flattened or of a database whose log is not known, so one that Debezium writes again would bring back an old row; remove any ExtractNewRecordState, or have Kafka Connect deliver exactly once, and give --never-repeats"
         );
-        for &(Found { partition, offset, .. }, doubt) in &sifted.doubts {
+        for &(found @ Found { partition, offset, .. }, doubt) in &sifted.doubts {
+            let Self { resumptions, source, sieve, mapping, .. } = self;
+            if let Doubt::ResumedTransaction(since) = doubt
+                && !resumptions.may_repeat((found, since), (source, sieve), mapping).await?
+            {
+                continue;
+            }
             ensure!(
                 self.sieve.may_set_aside(partition, offset),
                 "stopped at offset {offset} of `{topic}` partition {partition}: {doubt}; give --set-aside-before {partition}:{}, which applies its rows, and take another snapshot while the table is quiet",
@@ -151,7 +170,7 @@ impl<'a> Feed<'a> {
     pub async fn leave_out_repeats(&mut self, before: &Part, portion: &mut Portion) -> Result<()> {
         ensure!(
             self.assurances.debezium_set_up || portion.sifted.events.is_empty(),
-            "`{}` has Debezium's events, which cannot show its settings; give --debezium-set-up if it has always had skipped.operations=none (which is not its default), replace.null.with.default=false in its converter, no message.key.columns that are not unique, and no filter on a blocking snapshot; an input without keys, such as `flags` or one fed with --no-keys, also needs snapshot.max.threads=1; add --kafka-connect URL to have today's settings checked (see docs/kafka.md)",
+            "`{}` has Debezium's events, which cannot show its settings; give --debezium-set-up and --kafka-connect URL if it has always had skipped.operations=none (which is not its default), replace.null.with.default=false in its converter, no message.key.columns that are not unique, and no filter on a blocking snapshot; an input without keys, such as `flags` or one fed with --no-keys, also needs snapshot.max.threads=1 (see docs/kafka.md)",
             self.sieve.topic
         );
         if self.assurances.never_repeats {

@@ -1,26 +1,43 @@
-//! Reads Debezium's settings from Kafka Connect, since a topic looks sound whatever they are.
+//! Reads Debezium's settings, from Kafka Connect or from its file, since a topic looks sound whatever they are.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use reqwest::{Url, redirect};
+use serde_json::Value;
 use tokio::time::sleep;
 
+use crate::broker::properties_in;
 use crate::registry::trusted;
 use crate::timings::{CHECK_SETTINGS_EVERY, FIRST_SILENCE};
 
 /// It has the database's password, so no value of it is ever printed.
 type Config = BTreeMap<String, String>;
 
+/// What Debezium Server's file calls the settings of a connector, and of its converter.
+const OF_SERVER: [(&str, &str); 2] =
+    [("debezium.source.", ""), ("debezium.format.value", "value.converter")];
+
+// One for each of Debezium's connectors that writes to the topic.
+#[derive(clap::Args)]
+pub struct Places {
+    /// Debezium's connector, such as `http://HOST:8083/connectors/NAME`. Stop whenever its settings are wrong
+    #[arg(long, value_name = "URL", value_parser = url_of, requires = "debezium_set_up")]
+    kafka_connect: Vec<Url>,
+    /// In place of that, the file that Debezium is set up from: properties, or JSON if its name ends in `.json`
+    #[arg(long, value_name = "FILE", requires = "debezium_set_up")]
+    debezium_settings: Vec<PathBuf>,
+}
+
 pub struct Settings<'a> {
     http: reqwest::Client,
-    /// One for each of Debezium's connectors that writes to the topic.
-    urls: &'a [Url],
+    places: &'a Places,
     is_keyed: bool,
 }
 
 /// The value of `--kafka-connect`, as the URL of that connector's settings.
-pub fn url_of(text: &str) -> Result<Url> {
+fn url_of(text: &str) -> Result<Url> {
     let url = Url::parse(&format!("{}/config", text.trim_end_matches('/'))).ok();
     url.filter(|it| it.scheme().starts_with("http") && it.password().is_none())
         .filter(|it| {
@@ -31,42 +48,85 @@ pub fn url_of(text: &str) -> Result<Url> {
 
 impl<'a> Settings<'a> {
     /// Fails unless they can be read, and are right.
-    pub async fn check(urls: &'a [Url], is_keyed: bool) -> Result<Self> {
+    pub async fn check(places: &'a Places, is_keyed: bool) -> Result<Self> {
+        let urls = &places.kafka_connect;
+        ensure!(
+            urls.len() + places.debezium_settings.len() > 0,
+            "Debezium's default settings keep a truncated table's links, and join strangers, so the connector must see them; give --kafka-connect http://HOST:8083/connectors/NAME, or if that cannot be asked, --debezium-settings with the file that Debezium is set up from (see docs/kafka.md)"
+        );
         let http =
             reqwest::Client::builder().timeout(FIRST_SILENCE).redirect(redirect::Policy::none());
         let has_tls = urls.iter().any(|it| it.scheme() == "https");
         let trusted = if has_tls { trusted(None)? } else { Vec::new() };
         let http =
             trusted.into_iter().fold(http, |http, it| http.add_root_certificate(it)).build()?;
-        let settings = Self { http, urls, is_keyed };
-        for url in urls {
-            judge(&settings.read(url).await?, is_keyed).with_context(|| url.to_string())?;
+        let settings = Self { http, places, is_keyed };
+        for (place, config) in settings.read_all().await {
+            judge(&config?, is_keyed).context(place)?;
         }
         Ok(settings)
     }
 
     /// Fails once they are wrong. While Kafka Connect is down, Debezium writes nothing.
     pub async fn watch(self) -> Result<()> {
-        while !self.urls.is_empty() {
+        loop {
             sleep(CHECK_SETTINGS_EVERY).await;
-            for url in self.urls {
-                match self.read(url).await {
-                    Ok(config) => judge(&config, self.is_keyed).with_context(|| url.to_string())?,
+            for (place, config) in self.read_all().await {
+                match config {
+                    Ok(config) => judge(&config, self.is_keyed).context(place)?,
                     Err(why) => eprintln!("warning: {why:#}"),
                 }
             }
         }
-        Ok(())
     }
 
-    async fn read(&self, url: &Url) -> Result<Config> {
+    /// Each with the name of its place.
+    async fn read_all(&self) -> Vec<(String, Result<Config>)> {
+        let mut all = Vec::new();
+        for url in &self.places.kafka_connect {
+            all.push((url.to_string(), self.ask(url).await));
+        }
+        for file in &self.places.debezium_settings {
+            let place = file.display().to_string();
+            let why = format!("cannot read Debezium's settings from {place}");
+            all.push((place, read_file(file).context(why)));
+        }
+        all
+    }
+
+    async fn ask(&self, url: &Url) -> Result<Config> {
         let reply =
             async { self.http.get(url.clone()).send().await?.error_for_status()?.bytes().await };
         let body = reply.await.context("cannot read Debezium's settings")?;
-        serde_json::from_slice(&body)
-            .ok()
-            .with_context(|| format!("{url} has no connector's settings"))
+        of_json(&body).with_context(|| format!("{url} has no connector's settings"))
     }
+}
+
+fn read_file(file: &Path) -> Result<Config> {
+    let text = std::fs::read(file)?;
+    let config = match file.extension().is_some_and(|it| it == "json") {
+        true => of_json(&text).context("it is not a JSON object")?,
+        false => of_properties(&text)?,
+    };
+    // An editor may have emptied it for a moment.
+    ensure!(config.contains_key("connector.class"), "it has no `connector.class`");
+    Ok(config)
+}
+
+/// As Kafka Connect gives or takes them, alone or under `config`.
+fn of_json(text: &[u8]) -> Option<Config> {
+    let whole: Value = serde_json::from_slice(text).ok()?;
+    let text_of = |it: &Value| it.as_str().map_or_else(|| it.to_string(), str::to_owned);
+    let fields = whole.get("config").unwrap_or(&whole).as_object()?;
+    Some(fields.iter().map(|(name, value)| (name.clone(), text_of(value))).collect())
+}
+
+fn of_properties(text: &[u8]) -> Result<Config> {
+    let renamed = |name: String| {
+        let own = |&(theirs, ours)| Some(format!("{ours}{}", name.strip_prefix(theirs)?));
+        OF_SERVER.iter().find_map(own).unwrap_or(name)
+    };
+    properties_in(text).map(|it| it.map(|(_, name, value)| (renamed(name), value))).collect()
 }
 
 fn judge(config: &Config, is_keyed: bool) -> Result<()> {
@@ -94,7 +154,7 @@ fn judge(config: &Config, is_keyed: bool) -> Result<()> {
         return Ok(());
     };
     let repair = if is_keyed {
-        "have it take a whole snapshot, which repairs the links"
+        "have it take a whole snapshot, which repairs the links (if the table is empty, run this once with --gone-table instead)"
     } else {
         "feed a new cluster from a new topic, if it has done harm"
     };

@@ -66,6 +66,8 @@ pub struct Sifted {
     pub keys: Keys,
     /// By partition and offset, also those that are left out.
     pub events: Vec<(Found, Event)>,
+    /// Those of a table, if no mirror was given to make rows of them.
+    pub changes: Vec<(Found, Change)>,
     /// Whether a keyed row has no version but its place in the topic, so that its repeat would count too.
     pub needs_no_repeats: bool,
     /// Whether there are keyed rows. A floor needs no record.
@@ -158,6 +160,7 @@ impl Rules {
             bytes,
             keys: Keys::of(&keys),
             events,
+            changes: if mirror.is_none() { changes } else { Vec::new() },
             needs_no_repeats,
             has_keyed_rows,
             doubts,

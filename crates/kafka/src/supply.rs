@@ -110,7 +110,7 @@ impl<'a> Supply<'a> {
                     Cut::Here => {
                         cleared = self.settle(round, &mut portions).await?;
                         if cleared <= MOST_CLEARED {
-                            return self.contents(round, portions);
+                            return self.contents(round, portions).await;
                         }
                     }
                 }
@@ -180,12 +180,12 @@ impl<'a> Supply<'a> {
         Ok(portions.iter().map(|it| it.part.cleared.len()).sum())
     }
 
-    fn contents(&mut self, round: &Round, portions: Vec<Portion>) -> Result<Contents> {
+    async fn contents(&mut self, round: &Round, portions: Vec<Portion>) -> Result<Contents> {
         let (mut parts, mut all) = (Vec::new(), Vec::new());
         for ((feed, before), mut portion) in self.feeds.iter_mut().zip(round.parts()).zip(portions)
         {
             feed.refuse_unreadable(before, &portion)?;
-            feed.refuse_unordered(&portion)?;
+            feed.refuse_unordered(&portion).await?;
             feed.count_events(&mut portion)?;
             let Portion { part, records, sifted, .. } = portion;
             rayon::spawn(|| drop(records));

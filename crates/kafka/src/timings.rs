@@ -63,7 +63,7 @@ pub const SNAPSHOT_TIME_LAGS_BY: Duration = Duration::from_secs(1);
 /// The changes that a snapshot has overtaken are already in the database's log. Debezium hands on what it has read every
 /// 500 ms by default, so they reach Kafka within this long of each other.
 pub const CATCHES_UP_WITHIN: Duration = Duration::from_secs(2);
-/// How often Kafka Connect is asked for Debezium's settings. A change restarts Debezium, which takes about as long.
+/// How often Debezium's settings are read. A change restarts Debezium, which takes about as long.
 pub const CHECK_SETTINGS_EVERY: Duration = Duration::from_secs(2);
 /// How often a batch is offered to the epochs that a salvage has reopened.
 pub const OFFER_EVERY: Duration = Duration::from_millis(200);

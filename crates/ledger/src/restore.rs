@@ -54,9 +54,11 @@ impl Restore {
         self.state.answer_only_from(self.state.first_epoch());
     }
 
-    /// Names the cluster that was backed up, so that `load` can rely on what that one acknowledged.
+    /// Names the cluster that was backed up, so that `load` can rely on what that one acknowledged. What
+    /// it took after the backup is to come again in its old order.
     pub fn descend_from(&mut self, old: &str) {
         self.state.note_ancestor(old, self.state.open_epoch(), false);
+        self.state.check_resent_order();
     }
 
     /// The new cluster's id.

@@ -417,6 +417,9 @@ impl Salvage {
         // A load's record follows its batches in the log, so only the listed ones can be missing.
         let whole_before = places.first().map_or(self.state.open_epoch().next(), |it| it.0);
         self.state.note_ancestor(&self.best.cluster.to_string(), whole_before, must_stay_open);
+        if !self.keeps_votes {
+            self.state.check_resent_order();
+        }
         let logs = self.successor.logs(&mut self.state, self.best.end(), &formation);
 
         let report = SalvageReport {

@@ -33,6 +33,7 @@ mod parameters;
 mod questions;
 mod replier;
 mod resending;
+mod resent_order;
 mod status;
 mod tokens;
 mod trace;

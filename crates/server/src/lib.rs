@@ -73,8 +73,8 @@ pub use server::{Options, Server, Stopper};
 pub use tidewater_cluster::ledger::{Build, BuildObjection};
 pub use tidewater_cluster::{fewest_nodes, usual_replicas, usual_workers};
 pub use tidewater_ledger::{
-    ANCESTOR_BOOKMARK, LostCheckpoint, MissingBatch, ORDERS_SINCE_FORMAT, SALVAGE_BOOKMARK,
-    SalvageReport,
+    ANCESTOR_BOOKMARK, LostCheckpoint, MissingBatch, ORDERS_SINCE_FORMAT, RESENT_ORDER_BOOKMARK,
+    SALVAGE_BOOKMARK, SalvageReport,
 };
 pub use tidewater_ledger::{OLDEST_FORMAT, latest_format};
 pub use tidewater_pool::chore::ask_of_every_thread;

@@ -23,6 +23,7 @@ mod status;
 mod ticket;
 mod token;
 mod trace;
+mod trust_order;
 mod up;
 mod vouch;
 mod watch;
@@ -99,6 +100,8 @@ pub enum Command {
     Samples(crate::comparison::Samples),
     /// Copy the latest announced epoch to a folder or to S3, while the job runs
     Backup(backup::Backup),
+    /// After a restore or a salvage, take batches in the order in which they come, though they name no epoch
+    TrustOrder(trust_order::TrustOrder),
     /// Make a new cluster from what is left of one that has lost a majority of its disks
     Salvage(salvage::Salvage),
     /// Take the vote away from stopped nodes' data folders, before they are moved by copying
@@ -140,6 +143,7 @@ impl Command {
             Command::SetTimeBack(set_back) => block_on(set_back.run()),
             Command::Samples(samples) => samples.run(job),
             Command::Backup(backup) => block_on(backup.run()),
+            Command::TrustOrder(trust) => block_on(trust.run()),
             Command::Salvage(salvage) => salvage.run(job),
             Command::Release(release) => release.run(),
             Command::Vouch(vouch) => vouch.run(),

@@ -78,13 +78,9 @@ impl Properties {
     fn parse(text: &[u8]) -> Result<Self> {
         let kafka = DEFAULTS.into_iter().map(|(key, value)| (key.into(), value.into())).collect();
         let mut properties = Self { kafka, registry: BTreeMap::new() };
-        for line in PropertiesIter::new_with_encoding(text, encoding_rs::UTF_8) {
-            let line =
-                line.map_err(|it| anyhow!("line {} is malformed", it.line_number().unwrap_or(1)))?;
-            if let LineContent::KVPair(key, value) = line.content() {
-                let set = properties.set(key, value.trim_end());
-                set.with_context(|| format!("line {}", line.line_number()))?;
-            }
+        for property in properties_in(text) {
+            let (line, key, value) = property?;
+            properties.set(&key, value.trim_end()).with_context(|| format!("line {line}"))?;
         }
         Ok(properties)
     }
@@ -164,6 +160,17 @@ impl Properties {
         config.extend(settings.iter().map(|&(key, value)| (key.into(), value.into())));
         config.create_with_context(context).context("cannot set up a Kafka client")
     }
+}
+
+/// Each one's line, key and value.
+pub fn properties_in(text: &[u8]) -> impl Iterator<Item = Result<(usize, String, String)>> {
+    PropertiesIter::new_with_encoding(text, encoding_rs::UTF_8).filter_map(|line| match line {
+        Ok(line) => {
+            let LineContent::KVPair(key, value) = line.content() else { return None };
+            Some(Ok((line.line_number(), key.clone(), value.clone())))
+        }
+        Err(why) => Some(Err(anyhow!("line {} is malformed", why.line_number().unwrap_or(1)))),
+    })
 }
 
 /// An option of a login module, as in `…ScramLoginModule required username="me" password="mine";`.

@@ -39,6 +39,19 @@ pub enum Doubt {
         "another MySQL server has taken up a transaction in its middle, so its repeats cannot be told from its rest"
     )]
     SplitTransaction,
+    /// It stands only if the partition's records from this offset on [confirm it](crate::resumption).
+    #[error(
+        "after a pause, a MySQL transaction that has changed a row twice makes one of its changes again, so this may be another server's repeat"
+    )]
+    ResumedTransaction(i64),
+    #[error(
+        "this snapshot read a PostgreSQL standby, and Debezium never writes the changes that a standby has received and not yet applied (no other snapshot is needed if there were none, or if it has just made its slot)"
+    )]
+    SnapshotOfStandby,
+    #[error(
+        "this is the only row of its snapshot, and is not marked as the last, so the rows that the snapshot lacks may have to go or to stay (a blocking snapshot of this table alone marks it)"
+    )]
+    LoneRow,
     #[error(
         "another MySQL server has repeated changes after a snapshot, which may have been of a replica that lacked them"
     )]

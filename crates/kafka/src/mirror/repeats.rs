@@ -30,6 +30,9 @@ struct Mark {
     /// Whether a snapshot has followed it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     is_overwritten: bool,
+    /// The offset of the partition's first record of that transaction.
+    #[serde(default)]
+    since: i64,
 }
 
 /// Its id, its changes in this partition, the contents of the first, and the place of the last.
@@ -59,7 +62,8 @@ pub enum Verdict {
 impl Marks {
     /// For a partition that format 6 has read this far.
     pub fn inherited(at: Option<Point>) -> Self {
-        Self(Vec::from_iter(at.map(|at| Mark { at, of: None, again: None, is_overwritten: false })))
+        let mark = |at| Mark { at, of: None, again: None, is_overwritten: false, since: 0 };
+        Self(Vec::from_iter(at.map(mark)))
     }
 
     /// The last change that was applied from each log.
@@ -85,9 +89,16 @@ impl Marks {
         self.0.iter_mut().for_each(|it| (it.again, it.is_overwritten) = (None, true));
     }
 
-    pub fn judge(&mut self, stamp: &Stamp, identity: Identity, read_at: i64) -> Verdict {
+    /// Takes the change at this `offset`.
+    pub fn judge(
+        &mut self,
+        stamp: &Stamp,
+        identity: Identity,
+        read_at: i64,
+        offset: i64,
+    ) -> Verdict {
         let mut at = Point::of(stamp, read_at);
-        let (mut doubt, mut run) = (None, None);
+        let (mut doubt, mut run, mut since) = (None, None, offset);
         // Its log may have been forgotten, or have gone back.
         let mut may_be_repeat = self.0.iter().any(|it| it.at.time >= at.time);
         if let Some(index) = self.0.iter().position(|it| it.at.log == at.log) {
@@ -97,8 +108,9 @@ impl Marks {
                 Verdict::New(why) => doubt = why,
             }
             let mark = self.0.remove(index);
-            may_be_repeat = doubt.is_some();
-            run = mark.of.filter(|_| mark.is_within(stamp) && doubt.is_none());
+            may_be_repeat = doubt.is_some_and(|it| !matches!(it, Doubt::ResumedTransaction(_)));
+            run = mark.of.filter(|_| mark.is_within(stamp) && !may_be_repeat);
+            since = run.map_or(offset, |_| mark.since);
             if at.commit >= mark.at.commit || mark.goes_straight_on(stamp, read_at) {
                 (at.commit, at.time) = (at.commit.max(mark.at.commit), at.time.max(mark.at.time));
             } else {
@@ -112,7 +124,7 @@ impl Marks {
             run.unwrap_or(Transaction(stamp.transaction, Run::default(), identity.contents, 0));
         run.add(stamp, identity, read_at);
         let of = Some(Transaction(id, run, first, identity.place));
-        remember(&mut self.0, Mark { at, of, again: None, is_overwritten: false });
+        remember(&mut self.0, Mark { at, of, again: None, is_overwritten: false, since });
         Verdict::New(doubt)
     }
 }
@@ -145,14 +157,18 @@ impl Mark {
         let step = Position(stamp.step);
         let is_last = (step, identity.place) == (run.last, last);
         let is_interrupted = self.again.unwrap_or(run).is_interrupted(read_at);
+        let resumed = Verdict::New(
+            (is_interrupted && stamp.steps == Steps::OfOneServer)
+                .then_some(Doubt::ResumedTransaction(self.since)),
+        );
         // A MySQL transaction can make the very same change twice.
         let is_first = identity.contents == first && (is_interrupted || !stamp.is_of_mysql);
         let mut again = match self.again {
-            // Nothing shows where it has begun this time. To apply too much does no lasting harm.
+            // Nothing shows where it has begun this time.
             Some(it)
                 if it.count > 0 && is_interrupted && step >= run.last && !is_first && !is_last =>
             {
-                return Verdict::New(None);
+                return resumed;
             }
             Some(it) if !is_first && step >= it.last => it,
             Some(_) => Run::default(),
@@ -164,7 +180,7 @@ impl Mark {
                 && stamp.is_in_file_of(run.last.0) =>
             {
                 self.of = Some(Transaction(id, Run::default(), first, last));
-                return new;
+                return resumed;
             }
             None if is_first || is_over => Run::default(),
             None if stamp.steps == Steps::OfOneServer
@@ -179,7 +195,7 @@ impl Mark {
             None if is_last && is_interrupted && stamp.steps == Steps::OfOneServer => {
                 return Verdict::Repeat;
             }
-            None => return new,
+            None => return resumed,
         };
         again.add(stamp, identity, read_at);
         if (again.count, again.chain) == (run.count, run.chain) {

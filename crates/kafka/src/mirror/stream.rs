@@ -13,6 +13,7 @@ use super::ruler::{Point, Ruler};
 use super::snapshots::Snapshots;
 use crate::advice::START_AFRESH;
 use crate::encoding::{Change, Origin, Reading};
+use crate::record::Found;
 
 /// The cluster forgets a deleted key after at most twice this many changes.
 pub const HORIZON_EVERY: u64 = 1_000_000;
@@ -80,13 +81,13 @@ impl Stream {
         self.top
     }
 
-    /// Whether a `partition` has had this `change` of a row before.
-    pub fn judge(&mut self, partition: usize, change: &Change) -> Verdict {
-        let Lane(marks, _, read_at) = self.lane(partition);
+    /// Whether its partition has had this `change` of a row before.
+    pub fn judge(&mut self, found: Found, change: &Change) -> Verdict {
+        let Lane(marks, _, read_at) = self.lane(found.partition);
         match &change.origin {
             Origin::Log(stamp) => {
                 *read_at = change.read_at_ns;
-                return marks.judge(stamp, change.identity, change.read_at_ns);
+                return marks.judge(stamp, change.identity, change.read_at_ns, found.offset);
             }
             Origin::Snapshot(_) => marks.excuse(),
             Origin::Incremental | Origin::Unplaced => {}
@@ -148,12 +149,17 @@ impl Stream {
             let is_later = it.commit > Position(began.reach) && it.time > began.time;
             it.log == began.strand && is_later && it.read_at <= read_at
         };
-        self.snapshots.position_of(row).is_none()
+        self.begins_with(row)
             && (row.is_of_standby
                 || self.points().any(is_ahead)
                 || began.is_of_mysql
                     && (self.lanes.iter().filter_map(|it| it.0.last_in_files()).max())
                         .is_some_and(|it| it.0 <= read_at && it.1 > Position(began.place)))
+    }
+
+    /// Whether a snapshot's `row` is the first to come with its id.
+    pub fn begins_with(&self, row: Reading) -> bool {
+        self.snapshots.position_of(row).is_none()
     }
 
     pub fn forget_marks(&mut self) {

@@ -8,7 +8,7 @@ use super::position::{Position, remember};
 use super::repeats::Verdict;
 use super::ruler::Point;
 use super::stream::Stream;
-use crate::encoding::{Change, Does, Filler, KeyForm, Origin, Reading};
+use crate::encoding::{Change, Does, Filler, Key, KeyForm, Origin, Reading};
 use crate::record::Found;
 use crate::timings::CLOCKS_DIFFER_BY;
 
@@ -36,7 +36,19 @@ pub struct Table {
     /// The last snapshot's id, and the partition of its last row, and when Debezium read that.
     ended: Option<(u64, usize, i64)>,
     /// That snapshot's floor, until every partition has had its rows.
-    pub waiting: Option<Position>,
+    waiting: Option<Position>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    lone: Option<LoneRow>,
+}
+
+/// A snapshot's first row, while no other has come. If another table follows in that snapshot, Debezium marks a
+/// table's only row just as it does one that a crash follows.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct LoneRow {
+    position: Position,
+    key: Key,
+    partition: usize,
+    offset: i64,
 }
 
 /// Where a table's rows get their versions, and where they go.
@@ -78,11 +90,16 @@ impl Table {
             Does::Delete(key) | Does::Tombstone(key) => (key, "delete", NO_PAIR),
             Does::Truncate => return self.truncate(found, change, out),
         };
+        let mut begins_snapshot = false;
         if let Origin::Snapshot(row) = change.origin {
             self.meet_snapshot(row, change.read_at_ns, out.stream);
+            begins_snapshot = out.stream.begins_with(row);
+            if begins_snapshot && row.is_of_standby {
+                out.keyed.doubts.push((found, Doubt::SnapshotOfStandby));
+            }
         }
         let is_truncated = self.is_truncated(found.partition, change, out.stream);
-        let Verdict::New(doubt) = out.stream.judge(found.partition, change) else { return Ok(()) };
+        let Verdict::New(doubt) = out.stream.judge(found, change) else { return Ok(()) };
         out.keyed.doubts.extend(doubt.map(|it| (found, it)));
         if is_truncated {
             return Ok(());
@@ -105,6 +122,12 @@ impl Table {
 
         // The rows that a snapshot lacks were deleted unseen.
         let Origin::Snapshot(row) = change.origin else { return Ok(()) };
+        let (position, Found { partition, offset, .. }) = (Position::of(version), found);
+        let may_be_lone = begins_snapshot && row.is_first && lowest < position;
+        self.lone.take_if(|it| it.key != *key || row.is_last);
+        if may_be_lone && self.ended.is_none_or(|it| it.2 < change.read_at_ns) {
+            self.lone = Some(LoneRow { position, key: *key, partition, offset });
+        }
         match out.stream.end_of(row, change.read_at_ns) {
             Some(Ok(floor)) => {
                 self.ended = Some((row.id, found.partition, change.read_at_ns));
@@ -119,8 +142,23 @@ impl Table {
         Ok(())
     }
 
+    /// Where the snapshots stand that wait for the rest of their rows.
+    pub fn waiting(&self) -> impl Iterator<Item = u128> {
+        self.waiting.into_iter().chain(self.lone.map(|it| it.position)).map(Position::version)
+    }
+
+    /// Ends the waits that are `due`, or that all the `partitions` have got past.
+    pub fn end_waits(&mut self, due: &[u128], partitions: usize, out: &mut Outlet) -> Result<()> {
+        let is_due = |it: Position| due.contains(&it.version());
+        if let Some(LoneRow { partition, offset, .. }) = self.lone.take_if(|it| is_due(it.position))
+        {
+            out.keyed.doubts.push((Found { partition, offset, time: 0 }, Doubt::LoneRow));
+        }
+        self.release(self.waiting.is_some_and(is_due), 0..partitions, out)
+    }
+
     /// Sends the floor that waits, if it `is_due`, or if all the `partitions` have got past its snapshot.
-    pub fn release(
+    fn release(
         &mut self,
         is_due: bool,
         mut partitions: std::ops::Range<usize>,
@@ -162,6 +200,7 @@ impl Table {
         match out.stream.truncate(at) {
             Ok(floor) => {
                 self.truncated = self.truncated.max(floor);
+                self.lone.take_if(|it| it.position <= floor);
                 self.write_floor(floor, out)?;
             }
             Err(doubt) => out.keyed.doubts.push((found, doubt)),

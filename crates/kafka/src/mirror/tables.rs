@@ -49,7 +49,7 @@ impl Tables {
     }
 
     pub fn waiting(&self) -> Vec<u128> {
-        self.tables.iter().filter_map(|it| it.waiting).map(Position::version).collect()
+        self.tables.iter().flat_map(Table::waiting).collect()
     }
 
     pub fn follow(&mut self, changes: &[(Found, Change)], setting: Setting) -> Result<Keyed> {
@@ -76,8 +76,7 @@ impl Tables {
         for index in 0..self.tables.len() {
             let Some(writer) = self.tables[index].writer else { continue };
             let (table, mut out) = self.outlet(index, writer, &mut keyed);
-            let is_due = table.waiting.is_some_and(|it| due.contains(&it.version()));
-            table.release(is_due, 0..partitions, &mut out)?;
+            table.end_waits(&due, partitions, &mut out)?;
             let horizon = out.stream.horizon();
             if horizon > 0 && touched.contains(&index) {
                 out.keyed.write((out.source, table.suffix), (&[], horizon, "horizon"), NO_PAIR)?;

@@ -160,6 +160,11 @@ impl Bookmarks {
         }
     }
 
+    /// For a new cluster's own bookmark, which must be there even if that makes one too many.
+    pub(super) fn insert(&mut self, Bookmark { name, version, value }: Bookmark) {
+        self.by_name.insert(name, (version, value));
+    }
+
     /// Repeating the latest changes nothing, and succeeds.
     fn replace(&mut self, Bookmark { name, version, value }: Bookmark) -> Result<(), Failure> {
         let (latest, its_value) =

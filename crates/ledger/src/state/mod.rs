@@ -35,6 +35,7 @@ mod name_allowance;
 pub(crate) mod owners;
 mod read_back;
 mod resending;
+pub(crate) mod resent_order;
 pub(crate) mod resizing;
 mod rollout;
 mod runs;

@@ -18,6 +18,7 @@ use super::command::ClusterSettings;
 use super::epochs::{EpochRecord, MissingBatch};
 use super::members::Members;
 use super::resending::Resending;
+use super::resent_order::ResentOrder;
 use super::runs::Runs;
 use super::transition::announce;
 use crate::code::Coding;
@@ -88,6 +89,12 @@ impl SalvagedState {
         let bookmark = Resending { unknown_from, end }.to_bookmark(&self.0.bookmarks);
         // A cluster with no room for another bookmark is still worth salvaging.
         self.0.bookmarks.set(bookmark, oldest, open).ok();
+    }
+
+    /// Has the nodes check the order of the batches that come again.
+    pub fn check_resent_order(&mut self) {
+        let version = ResentOrder::of(&self.0.bookmarks).map_or(0, |it| it.1);
+        self.0.bookmarks.insert(ResentOrder::Open.after(version));
     }
 
     /// Gives the producers their `earlier` bookmarks. Returns how many that changes.

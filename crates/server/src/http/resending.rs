@@ -41,6 +41,20 @@ pub(super) async fn place(
     place.await.ok_or_else(Problem::stopping)?
 }
 
+/// Whether a reopened epoch awaits this batch, so that its place is known.
+pub(super) async fn is_awaited(
+    api: &Api,
+    (input, producer, sequence): (&str, &str, u64),
+) -> Result<bool, Problem> {
+    let (input, producer) = (input.to_owned(), producer.to_owned());
+    let old = api.gateway.events.read(move |node| {
+        let state = node.ledger().state();
+        let reopened = state.open_epoch()..state.resending()?.end;
+        state.epoch_of_missing(&input, &producer, sequence).filter(|it| reopened.contains(it))
+    });
+    Ok(api.config.epoch_every.0.is_none() && old.await.ok_or_else(Problem::stopping)?.is_some())
+}
+
 /// Fails if `epoch` has been reopened, and still lacks any of its batches. A vote `may_be_early`, since it can come
 /// along with its own producer's batches, or before another's. It then gets an error at which clients try again.
 pub(super) async fn check_whole(

@@ -80,7 +80,7 @@ impl Form {
             let closed = point.closed_at.as_ref().map(|at| format!(" It closed at {at}."));
             let (epoch, digest, closed) = (point.epoch, &point.digest, closed.unwrap_or_default());
             let words = format!(
-                "Cluster {cluster} begins after epoch {epoch}, with digest {digest}.{closed}"
+                "Cluster {cluster} begins after epoch {epoch}, with digest {digest}.{closed} Run `trust-order` once its lost batches have been resent."
             );
             self.tell(&serde_json::to_value(restored)?, &words);
             return Ok(());

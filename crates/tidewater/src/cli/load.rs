@@ -15,9 +15,9 @@ use super::keyed::KeyOptions;
 use crate::blocking::block_on;
 use crate::client::{Announcement, Client};
 use crate::load::{
-    CheckedFile, Closer, Columns, Earlier, FILES_MARKED, Keying, Mark, Saved, Sender, Slices,
-    Source, Standing, Start, Survey, Tally, announcement_from, clearing_files, refuse_two_orders,
-    refuse_undone,
+    CheckedFile, Closer, Columns, Earlier, FILES_MARKED, Keying, Mark, Record, Saved, Sender,
+    Slices, Source, Standing, Start, Survey, Tally, announcement_from, clearing_files, mend,
+    refuse_two_orders, refuse_undone,
 };
 use crate::output::unless_reader_left;
 use crate::progress_bar::logged_progress_bar;
@@ -289,6 +289,7 @@ impl Load {
         }
         let clearing = clearing_files(files, &columns)?;
         let mut started = start.check().await?;
+        let resumed = BTreeSet::from_iter(started.marks.iter().map(|it| it.key.clone()));
         let unfinished = started.unfinished(0).await?;
         self.keys.begin(&client, files.iter().map(|it| it.rows).sum()).await?;
         if let Some(era) = era {
@@ -322,6 +323,8 @@ impl Load {
             flight: Default::default(),
         };
         let (mut standing, mut saved) = (Standing::default(), Vec::<Saved>::new());
+        // The files of this load, and whether release 0.6 began it.
+        let (mut own, mut is_old) = (Vec::new(), false);
         for (number, group) in files.chunks(FILES_MARKED).enumerate() {
             let first = number * FILES_MARKED;
             if first > 0 {
@@ -340,6 +343,10 @@ impl Load {
                     sender
                         .progress
                         .suspend(|| self.report(file, it.was_loaded && file.rows > 0))?;
+                    if !it.was_loaded || resumed.contains(&file.mark_key) {
+                        own.push(file.clone());
+                        is_old |= it.writing.is_none();
+                    }
                     it.was_loaded |= it.epoch < status.open_epoch;
                     standing.add(file, it.was_loaded);
                     saved.push(it);
@@ -348,6 +355,9 @@ impl Load {
             }
         }
 
+        if is_old {
+            mend(&sender, own).await?;
+        }
         let marks = started.marks;
         let mut last_epoch = saved.iter().map(|it| it.epoch).max().unwrap_or_default();
         if let Some(era) = era.filter(|_| self.keys.replace) {
@@ -373,6 +383,8 @@ impl Load {
             standing.confirm(&client, &columns).await?;
             refuse_undone(&client, &columns, (files, &saved), is_one_request).await?;
         }
+        let old = files.iter().zip(&saved).filter(|it| it.1.writing.is_none());
+        Record::adopt_all(&client, old.map(|it| &**it.0)).await?;
         let distinct = BTreeSet::from_iter(files.iter().map(|it| (&it.id, it.rows)));
         let rows: u64 = distinct.iter().map(|(_, rows)| rows).sum();
         let Announcement { epoch, digest, loading, .. } = &announcement;

@@ -24,8 +24,6 @@ pub const UNFINISHED: &str = "the load is unfinished; run this again to go on wi
 pub enum Fate {
     /// It is in this epoch.
     In(u64),
-    /// It is in this epoch as release 0.6 sent it, with the rows that a later unlink of its file is to clear.
-    Unfolded(u64),
     /// It is in some epoch that was announced long ago.
     Applied,
     /// Its id is forgotten, and only a later batch can vouch for it.
@@ -54,17 +52,15 @@ impl Lane {
         Self { producer, doubt: None, is_too_late }
     }
 
-    /// The lane's previous batch must have been settled. Its id may have been used for the `unfolded` batch, which
-    /// is only asked about.
+    /// The lane's previous batch must have been settled. Its id may have been used by release 0.6, for the
+    /// `unfolded` batch with the rows that a later unlink clears. That is only asked about.
     pub async fn send(self, number: u64, batch: Batch, unfolded: Option<Batch>) -> Result<Fate> {
         let epoch = (self.doubt.is_some() || self.is_too_late).then_some(CLOSED_EPOCH);
         let mut sent = self.producer.send(number, epoch, &batch).await;
-        let mut fate: fn(u64) -> Fate = Fate::In;
         if let Some(unfolded) = unfolded
             && matches!(rejection(&sent), Some(("batch-conflict", _) | ("gone", Some(false))))
         {
             sent = self.producer.send(number, Some(CLOSED_EPOCH), &unfolded).await;
-            fate = Fate::Unfolded;
         }
         if let Some(rejection) = rejection(&sent) {
             match rejection {
@@ -81,7 +77,7 @@ impl Lane {
                 _ => {}
             }
         }
-        sent.map(fate).context(UNFINISHED)
+        sent.map(Fate::In).context(UNFINISHED)
     }
 
     pub fn settle(&mut self, number: u64, fate: Fate) {

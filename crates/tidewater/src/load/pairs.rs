@@ -47,6 +47,25 @@ pub fn each_row(
     Ok(())
 }
 
+/// That `batch` with only the rows for whose changes `is_kept` holds.
+pub fn keep_rows(
+    batch: &[u8],
+    columns: &Columns,
+    mut is_kept: impl FnMut(Change) -> bool,
+) -> Result<Vec<u8>> {
+    let mut kept = (columns.input.columns().join(",") + "\n").into_bytes();
+    each_row(batch, columns, |row| {
+        if is_kept(Change::of(row, columns)?) {
+            for at in 0..row.fields() {
+                write_field(&mut kept, Value::Text(row.field(at)));
+                kept.push(if at + 1 < row.fields() { b',' } else { b'\n' });
+            }
+        }
+        Ok(())
+    })?;
+    Ok(kept)
+}
+
 impl<'a> Change<'a> {
     pub fn of(row: &'a CsvRow, columns: &Columns) -> Result<Self> {
         let field = |name| {
@@ -98,19 +117,11 @@ impl Unlinks {
         if self.is_empty() {
             return Ok(batch);
         }
-        let (mut kept, mut place) = ((columns.input.columns().join(",") + "\n").into_bytes(), 0);
-        each_row(&batch, columns, |row| {
-            let Change { pair, op, .. } = Change::of(row, columns)?;
-            if op == Op::Unlink || self.last.get(&pair).is_none_or(|&it| it < (number, place)) {
-                for at in 0..row.fields() {
-                    write_field(&mut kept, Value::Text(row.field(at)));
-                    kept.push(if at + 1 < row.fields() { b',' } else { b'\n' });
-                }
-            }
+        let mut place = 0;
+        keep_rows(&batch, columns, |Change { pair, op, .. }| {
             place += 1;
-            Ok(())
-        })?;
-        Ok(kept)
+            op == Op::Unlink || self.last.get(&pair).is_none_or(|&it| it < (number, place - 1))
+        })
     }
 
     pub fn pairs(&self) -> impl Iterator<Item = u128> {

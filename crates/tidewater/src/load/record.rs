@@ -20,7 +20,8 @@ const RECORD: &str = "load-";
 const SKETCH: &str = "load-rows-";
 const EVENTS: &str = "load-each-";
 const FORGOTTEN: &str = "load-forgotten";
-const WITHDRAWN: &str = "nothing was sent, because another run of this load gave way to one that may have the same rows; run it again";
+const WITHDRAWN: &str =
+    "another run of this load gave way to one that may have the same rows; run it again";
 /// How much of a path's end a mark keeps.
 const PATH_BYTES: usize = 200;
 /// The bookmarks of so many files are read or written side by side, since each takes round trips and a sync.
@@ -169,6 +170,24 @@ impl Record {
         Ok(client.bookmark(&name).await?.json::<u64>()?.is_some_and(|end| self.epoch < end))
     }
 
+    /// Release 0.6 did not record which files it read. From now on, these count as those.
+    pub async fn adopt_all(
+        client: &Client,
+        files: impl Iterator<Item = &CheckedFile>,
+    ) -> Result<()> {
+        let writes = Vec::from_iter(files.map(|it| Self::adopt(client, it)));
+        stream::iter(writes).buffer_unordered(FILES_AT_ONCE).try_collect().await
+    }
+
+    async fn adopt(client: &Client, file: &CheckedFile) -> Result<()> {
+        let found = client.bookmark(&format!("{RECORD}{}", file.key)).await?;
+        if let Some(record) = found.json::<Self>()?.filter(|it| it.writing.is_none()) {
+            let record = Self { writing: Some(file.source.writing()?), ..record };
+            replace(client, found, serde_json::to_string(&record)?).await?;
+        }
+        Ok(())
+    }
+
     pub async fn write(&self, client: &Client, key: &str) -> Result<()> {
         overwrite(client, &format!("{RECORD}{key}"), &serde_json::to_string(self)?).await
     }
@@ -178,19 +197,20 @@ impl Record {
 pub struct Tentative(Bookmark, Record);
 
 impl Tentative {
-    /// `None` if another run has confirmed the file.
-    pub async fn read(client: &Client, key: &str) -> Result<Option<Self>> {
+    /// `None` if another run has confirmed the file. An error begins by saying what was `sent`.
+    pub async fn read(client: &Client, key: &str, sent: &str) -> Result<Option<Self>> {
         let bookmark = client.bookmark(&format!("{RECORD}{key}")).await?;
-        let record = bookmark.json::<Record>()?.context(WITHDRAWN)?;
+        let record =
+            bookmark.json::<Record>()?.with_context(|| format!("{sent}, because {WITHDRAWN}"))?;
         Ok(record.is_tentative.then_some(Self(bookmark, record)))
     }
 
-    pub async fn confirm(self, client: &Client) -> Result<()> {
+    pub async fn confirm(self, client: &Client, sent: &str) -> Result<()> {
         let Self(found, record) = self;
         let (name, record) = (found.name.clone(), Record { is_tentative: false, ..record });
         if !replace(client, found, serde_json::to_string(&record)?).await? {
             let now = client.bookmark(&name).await?.json::<Record>()?;
-            ensure!(now.is_some_and(|it| !it.is_tentative), WITHDRAWN);
+            ensure!(now.is_some_and(|it| !it.is_tentative), "{sent}, because {WITHDRAWN}");
         }
         Ok(())
     }

@@ -72,8 +72,6 @@ struct Unsaved {
     batches: VecDeque<(u64, JoinHandle<Result<Fate>>)>,
     /// Whether no more will follow.
     is_read: bool,
-    /// Whether rows may have been applied that its next batches are to clear, which needs a later epoch.
-    has_unfolded: bool,
 }
 
 impl Flight {
@@ -119,18 +117,8 @@ impl Sender {
             self.settle_all().await?;
         }
         let (was_loaded, (lanes, batches)) = (record.batches == file.batches(), Default::default());
-        // A record does not say which release sent its batches.
-        let has_unfolded = !was_loaded && record.batches > 0 && !file.unlinks.is_empty();
-        self.reached = self.reached.max(has_unfolded.then_some(record.epoch));
-        let unsaved = Unsaved {
-            file: file.clone(),
-            record,
-            was_loaded,
-            lanes,
-            batches,
-            is_read: false,
-            has_unfolded,
-        };
+        let unsaved =
+            Unsaved { file: file.clone(), record, was_loaded, lanes, batches, is_read: false };
         self.flight.unsaved.push_back(unsaved);
         match was_loaded {
             true => self.progress.inc(file.rows),
@@ -148,6 +136,15 @@ impl Sender {
     /// Tells of the files that have been saved since the last call, in the order in which they were given.
     pub fn take_saved(&mut self) -> Vec<Saved> {
         std::mem::take(&mut self.flight.saved)
+    }
+
+    /// Returns once a new batch would join a later epoch than any that is saved.
+    pub async fn see_reached_closed(&self) -> Result<()> {
+        let Some(epoch) = self.reached else { return Ok(()) };
+        match self.timer {
+            Some(_) => announcement_from(&self.client, epoch).await.map(drop).context(UNFINISHED),
+            None => self.closer.see_closed(epoch).await,
+        }
     }
 
     async fn send_newest(&mut self, file: &Arc<CheckedFile>, mut overrules: bool) -> Result<()> {
@@ -176,14 +173,8 @@ impl Sender {
                 if begins_slice {
                     self.end_slice().await?;
                 }
-                overrules |= std::mem::take(&mut self.flight.newest().has_unfolded);
-                if let Some(epoch) = self.reached.filter(|_| std::mem::take(&mut overrules)) {
-                    match self.timer {
-                        Some(_) => {
-                            _ = announcement_from(&self.client, epoch).await.context(UNFINISHED)?
-                        }
-                        None => self.closer.see_closed(epoch).await?,
-                    }
+                if std::mem::take(&mut overrules) {
+                    self.see_reached_closed().await?;
                 }
                 self.slice_began.get_or_insert_with(Instant::now);
                 let Unsaved { lanes, batches, .. } = self.flight.newest();
@@ -271,13 +262,12 @@ impl Sender {
     }
 
     async fn settle_oldest(&mut self, unsaved: &mut Unsaved) -> Result<()> {
-        let Unsaved { file, record, lanes, batches, has_unfolded, .. } = unsaved;
+        let Unsaved { file, record, lanes, batches, .. } = unsaved;
         let (number, sending) = batches.pop_front().expect("a batch is on its way");
         let fate = if record.is_ordered { sending.await?? } else { self.wait_for(sending).await? };
         lanes[number as usize % LANES].settle(number, fate);
-        *has_unfolded |= matches!(fate, Fate::Unfolded(_));
         let epoch = match fate {
-            Fate::In(epoch) | Fate::Unfolded(epoch) => epoch,
+            Fate::In(epoch) => epoch,
             // Only the ids of announced epochs are forgotten.
             _ => self.client.status().await?.announced_epoch.unwrap_or(0),
         };

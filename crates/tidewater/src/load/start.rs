@@ -89,7 +89,10 @@ impl<'a> Started<'a> {
         }
         // A load that has finished may be run again with a time that has long passed.
         if !files.is_empty() {
-            client.check_close_at(at).await.context("nothing was sent, because of `--at`")?;
+            client
+                .check_close_at(at)
+                .await
+                .with_context(|| format!("{}, because of `--at`", sent(first)))?;
         }
         Ok(Unfinished { first, files })
     }
@@ -124,7 +127,8 @@ impl<'a> Started<'a> {
             remembered?;
         }
         let new = files.iter().filter(|it| it.2.is_tentative).map(|it| (&it.1.key, &it.1));
-        start.refuse_rivals(group, BTreeMap::from_iter(new).into_values().collect()).await?;
+        let new = BTreeMap::from_iter(new).into_values().collect();
+        start.refuse_rivals(group, new, &sent(first)).await?;
         let needed = BTreeSet::from_iter(start.files[first..].iter().map(|it| &it.mark_key));
         let done = Vec::from_iter(self.marks.extract_if(.., |it| !needed.contains(&it.key)));
         Mark::clear_all(client, &done).await
@@ -176,7 +180,8 @@ impl<'a> Start<'a> {
         }
         if !self.allows_overlap {
             let is_resumed = !marks.is_empty();
-            self.refuse_versions(self.files, &earlier, |it| self.may_have_left(it, is_resumed))?;
+            let is_own = |it: &Record| self.may_have_left(it, is_resumed);
+            self.refuse_versions(self.files, &earlier, is_own, &sent(0))?;
             if !self.are_new && self.do_repeats_count {
                 self.refuse_parts(&earlier)?;
             }
@@ -206,9 +211,16 @@ impl<'a> Start<'a> {
 
     /// Of two loads that begin together, at least one finds the other once it has recorded its `new` files. A record is
     /// confirmed only if it has stood since before that search, and then no twin of the load can withdraw it.
-    async fn refuse_rivals(&self, group: &[Arc<CheckedFile>], new: Vec<&Mark>) -> Result<()> {
+    async fn refuse_rivals(
+        &self,
+        group: &[Arc<CheckedFile>],
+        new: Vec<&Mark>,
+        sent: &str,
+    ) -> Result<()> {
         let read = async |mark: &'_ Mark| {
-            anyhow::Ok(Tentative::read(self.client, &mark.key).await?.map(|it| (mark.clone(), it)))
+            anyhow::Ok(
+                Tentative::read(self.client, &mark.key, sent).await?.map(|it| (mark.clone(), it)),
+            )
         };
         let reads = Vec::from_iter(new.into_iter().map(read));
         let found: Vec<_> = stream::iter(reads).buffered(FILES_AT_ONCE).try_collect().await?;
@@ -219,7 +231,7 @@ impl<'a> Start<'a> {
         let mut others = Earlier::read(self.client, self.input).await?;
         found.iter().for_each(|it| _ = others.records.remove(&it.0.key));
         // Its own files have passed their checks, and those of earlier groups have been sent since.
-        if let Err(why) = self.refuse_versions(group, &others, |_| true) {
+        if let Err(why) = self.refuse_versions(group, &others, |_| true, sent) {
             for (mark, record) in found {
                 if record.withdraw(self.client).await? {
                     mark.clear(self.client).await?;
@@ -227,7 +239,7 @@ impl<'a> Start<'a> {
             }
             return Err(why);
         }
-        let writes = Vec::from_iter(found.into_iter().map(|it| it.1.confirm(self.client)));
+        let writes = Vec::from_iter(found.into_iter().map(|it| it.1.confirm(self.client, sent)));
         stream::iter(writes).buffer_unordered(FILES_AT_ONCE).try_collect().await
     }
 
@@ -331,6 +343,7 @@ impl<'a> Start<'a> {
         files: &[Arc<CheckedFile>],
         earlier: &Earlier,
         is_own: impl Fn(&Record) -> bool,
+        sent: &str,
     ) -> Result<()> {
         let new = || files.iter().filter(|it| !earlier.records.contains_key(&it.key));
         let loaded = earlier.records.iter().map(|(key, record)| Other {
@@ -380,7 +393,7 @@ impl<'a> Start<'a> {
                 .filter(|it| it.sketch.is_like(&file.sketch) || may_repeat(it) || overlaps(it));
             if let Some(version) = begin_alike.chain(alike).find(|it| it.key != file.key) {
                 bail!(
-                    "nothing was sent, because {} has many of the same rows as {}, and might apply \
+                    "{sent}, because {} has many of the same rows as {}, and might apply \
                      them twice; load only the rows that are new, or give `--allow-overlap` if all are; \
                      links that are always loaded with `--key` may overlap",
                     file.path.display(),
@@ -389,6 +402,14 @@ impl<'a> Start<'a> {
             }
         }
         Ok(())
+    }
+}
+
+/// How a refusal begins that comes before the file at the place `first`.
+fn sent(first: usize) -> String {
+    match first {
+        0 => "nothing was sent".into(),
+        _ => format!("the first {first} files are saved, and the load is unfinished"),
     }
 }
 

@@ -70,7 +70,7 @@ enum Asked {
 
 /// Fails if a skipped file would change a link. When a folder or a history is gone through again, later files may well
 /// have taken links back. So the very file that was loaded is asked about only if it has unlinks, or if the command
-/// `is_one_request`. Any other file with its rows may be meant anew, as may events that are known only by their sightings.
+/// `is_one_request`. Any other file with its rows may be meant anew, as may one that release 0.6 seems to have loaded.
 pub async fn refuse_undone(
     client: &Client,
     columns: &Columns,
@@ -81,8 +81,7 @@ pub async fn refuse_undone(
     let unlinks = (0..files.len()).any(|it| is_skipped(it) && has_unlinks(&files[it], columns));
     let mut asked = Vec::new();
     for (file, Saved { writing, was_loaded, .. }) in files.iter().zip(saved) {
-        let is_another =
-            *was_loaded && writing.is_some() && *writing != Some(file.source.writing()?);
+        let is_another = *was_loaded && *writing != Some(file.source.writing()?);
         asked.push(if is_one_request || is_another { Asked::Sample } else { Asked::None });
     }
     let former = |it: usize| Some((&files[it].former.as_ref().filter(|_| is_skipped(it))?.0, it));

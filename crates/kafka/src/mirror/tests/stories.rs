@@ -350,6 +350,24 @@ fn a_snapshots_floor_waits_for_every_partition() {
 }
 
 #[test]
+fn a_snapshots_lone_first_row_is_in_doubt_only_if_there_were_rows_to_remove() {
+    for (had_rows, has_more) in [(true, false), (true, true), (false, false)] {
+        let mut cluster = Cluster::new();
+        if had_rows {
+            cluster.take(0, 9, &event("c", 9, &postgres(1, 1, ""), 1));
+        }
+        // A producer may send it twice.
+        (0..2).for_each(|_| cluster.take(0, 1, &event("r", 1, &postgres(5, 5, "first"), 5)));
+        if has_more {
+            cluster.take(1, 2, &event("r", 2, &postgres(5, 5, "true"), 5));
+        }
+        cluster.wait();
+        let doubts = Vec::from_iter((had_rows && !has_more).then_some(Doubt::LoneRow));
+        assert_eq!(cluster.doubts, doubts);
+    }
+}
+
+#[test]
 fn two_blocking_snapshots_at_one_place_each_remove_what_they_lack() {
     let mut cluster = Cluster::new();
     for (read_at, keys) in [(1, &[1, 2, 3][..]), (9000, &[2, 3])] {
