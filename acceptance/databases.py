@@ -116,6 +116,8 @@ class Debezium:
             "database.hostname": "127.0.0.1",
             "table.include.list": r".*\.(links|signals)",
             "skipped.operations": "none",
+            "notification.enabled.channels": "sink",
+            "notification.sink.topic.name": "debezium-notifications",
             "include.schema.changes": "false",
             "poll.interval.ms": 50,
             "schema.history.internal.file.filename": self.folder / "history",

@@ -20,6 +20,7 @@ import pytest
 from backup_sites import Site
 from broker import Topic
 from cluster import PROGRAM, eventually
+from connector import refusal
 from databases import Debezium, MySql, Postgres
 from moving import clear_old_rows
 
@@ -132,6 +133,33 @@ def test_links_follow_crashes_snapshots_and_a_truncation(shop: Shop) -> None:
     shop.churn(5)
     shop.start(slot_name="another", snapshot_max_threads=3)
     shop.churn(6)
+    shop.agrees()
+
+
+@pytest.mark.parametrize("shop", [Postgres, MySql], indirect=True)
+def test_kafka_connect_shows_a_skipped_truncation_and_a_snapshot_of_the_empty_table_repairs_it(shop: Shop) -> None:
+    def start(**settings: object) -> None:
+        converter = "org.apache.kafka.connect.json.JsonConverter"
+        shop.start(value_converter=converter, value_converter_replace_null_with_default="false", **settings)
+        eventually(lambda: subprocess.run(["curl", "-sf", url], capture_output=True).returncode == 0)
+
+    url = f"http://127.0.0.1:{shop.debezium.port}/connectors/{shop.topic.name}"
+    begin(shop)
+    shop.debezium.stop()
+    start(skipped_operations="t")
+    written = shop.records()
+    shop.database.sql("truncate links; insert into links values (1, 1, 7); delete from links")
+    shop.topic.disconnect()
+    assert "skipped.operations=none" in refusal(shop.topic, shop.site, *FLAGS, "--kafka-connect", url)
+    eventually(lambda: shop.records() >= written + 3)
+    shop.debezium.stop()
+    start(snapshot_max_threads=3)
+    shop.topic.connect(shop.site, *FLAGS, "--kafka-connect", url)
+    assert len(shop.look()) > 2000
+    shop.signal("blocking")
+    eventually(lambda: not shop.look())
+    shop.insert(range(2))
+    shop.signal("blocking")
     shop.agrees()
 
 

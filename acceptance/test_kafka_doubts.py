@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from backup_sites import result_of
 from broker import Topic
 from cluster import PROGRAM
 from connector import Tally, refusal, why_it_stops
@@ -16,6 +17,8 @@ OF_CONNECT = {
     "skipped.operations": "none",
     "value.converter": "org.apache.kafka.connect.json.JsonConverter",
     "value.converter.replace.null.with.default": False,
+    "notification.enabled.channels": "sink",
+    "notification.sink.topic.name": "debezium-notifications",
 }
 FILES = {
     "connector.json": json.dumps({"name": "shop", "config": OF_CONNECT}),
@@ -24,6 +27,8 @@ FILES = {
         debezium.source.skipped.operations=none
         debezium.format.value=json
         debezium.format.value.replace.null.with.default=false
+        debezium.source.notification.enabled.channels=log,sink
+        debezium.source.notification.sink.topic.name=debezium-notifications
     """,
 }
 
@@ -87,6 +92,42 @@ def test_it_stops_at_a_snapshot_whose_only_row_is_not_marked_as_the_last(sites: 
     topic.connect(site, SET_UP, "--set-aside-before", "0:2")
     tally.reaches(2)
     assert set(after_a_snapshot(topic, tally, event("r", 20, 2, link(2), snapshot="last"))) == {2}
+
+
+def test_a_snapshot_of_an_empty_table_removes_its_rows_also_in_a_restored_cluster(
+    sites: Sites, topic: Topic, folder: Path, tmp_path: Path
+) -> None:
+    def insert(key: int) -> tuple[bytes, bytes]:
+        value, name = event("c", key, key, link(key), name="shop", schema="public", table="links")
+        return json.dumps(json.loads(value) | {"ts_ms": key}).encode(), name
+
+    def scanned(at: int, rows: int) -> bytes:
+        data = {"connector_name": "shop", "scanned_collection": "public.links", "status": "SUCCEEDED"}
+        note = {"aggregate_type": "Initial Snapshot", "type": "TABLE_SCAN_COMPLETED", "timestamp": at}
+        return json.dumps({"payload": note | {"additional_data": data | {"total_rows_scanned": str(rows)}}}).encode()
+
+    tally = Tally(old := sites(nodes=1))
+    tally.count()
+    old.back_up(folder.as_uri())
+    (file := tmp_path / "shop.json").write_text(json.dumps(OF_CONNECT | {"notification.enabled.channels": "log"}))
+    topic.assurances += [SET_UP, "--debezium-settings", str(file)]
+    assert "notification.enabled.channels=sink" in refusal(topic, old)
+    file.write_text(json.dumps(OF_CONNECT | {"notification.sink.topic.name": f"{topic.name}.notes"}))
+    topic.create(".notes")
+    topic.write([insert(10), insert(20), insert(30)], partition=0)
+    topic.write([scanned(15, rows=0), scanned(25, rows=1)], ".notes")
+    topic.connect(old)
+    tally.reaches(4)
+    assert set(linked(old)) == {20, 30}
+    topic.write([scanned(35, rows=0)], ".notes")
+    tally.reaches(5)
+    assert set(after_writing(topic, tally, insert(40))) == {40}
+
+    topic.disconnect()
+    result_of((new := sites(nodes=1, empty=True)).begin_restore(folder.as_uri()))
+    topic.connect(new)
+    Tally(new).reaches(6)
+    assert set(linked(new)) == {40}
 
 
 def test_a_connector_of_several_topics_is_not_advised_to_move_to_keys(sites: Sites, topic: Topic) -> None:

@@ -207,6 +207,7 @@ def test_debeziums_settings_are_read_from_kafka_connect_at_the_start_and_later(s
     assert "replace.null.with.default=false" in refusal(topic, site, *flags)
     assert tally.count() == 0
     config["value.converter.replace.null.with.default"] = "false"
+    config |= {"notification.enabled.channels": "sink", "notification.sink.topic.name": "debezium-notifications"}
     connector = topic.connect(site, *flags, stderr=subprocess.PIPE, text=True)
     tally.reaches(1)
     config["skipped.operations"] = "t"

@@ -29,7 +29,7 @@ def test_a_lost_clearing_follows_the_flag_that_was_kept(sites: Callable[..., Sit
     new, report = salvaged(sites, [old.folder / "data-0"])
     assert [it["epoch"] for it in report["missing_batches"]] == LOST
     topic.write([b"2,0"], partition=0)
-    topic.connect(new, "--input", "flags")
+    topic.connect(new.trust_order(), "--input", "flags")
     client = new.client()
 
     def has_applied_all() -> bool:

@@ -66,7 +66,7 @@ def test_links_and_unlinks_keep_their_order_in_a_backlog_and_a_restore(
 
     topic.disconnect()
     result_of((new := sites(empty=True)).begin_restore(folder.as_uri()))
-    topic.connect(new)
+    topic.connect(new.trust_order())
     Tally(new).reaches(6)
     assert sums(new) == {2: 1}
 

@@ -58,14 +58,6 @@ def test_known_bug_a_blocking_snapshot_whose_changes_are_slow_to_follow_shows_an
     check(set(after_writing(topic, tally, event("u", 20, 1, link(2)))), right={3}, known={2})
 
 
-def test_known_bug_a_snapshot_of_an_empty_table_keeps_the_rows_that_it_lacks(sites: Sites, topic: Topic) -> None:
-    tally = Tally(site := sites(nodes=1))
-    topic.connect(site, "--debezium-set-up")
-    after_writing(topic, tally, event("c", 1, 1, link(1)))
-    # The row is deleted unseen, and the snapshot writes no record.
-    check(set(after_writing(topic, tally, event("c", 20, 3, link(3)))), right={3}, known={1, 3})
-
-
 def test_known_bug_a_snapshot_that_shows_no_sign_of_a_standby_leaves_older_rows(sites: Sites, topic: Topic) -> None:
     def read_at(time: int, keyed: tuple[bytes, bytes]) -> tuple[bytes, bytes]:
         return json.dumps(json.loads(keyed[0]) | {"ts_ms": time}).encode(), keyed[1]

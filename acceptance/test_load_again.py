@@ -1,6 +1,5 @@
 """`load` succeeds only if its rows are in force, in their order, whatever came before."""
 
-import itertools
 import json
 import os
 import random
@@ -342,13 +341,6 @@ def test_a_folder_of_many_files_is_marked_and_recorded_a_part_at_a_time(node: Lo
         load.stdout.read()
     assert (load.returncode, count("loading-"), node.finish().loading) == (1, 3, True)
     node.write("many/2002.csv", "from,to\n4004,4005\n")
+    node.refuse("the first 2000 files are saved, and the load is unfinished", "many", "--at", "2020-01-01T00:00:00Z")
     node.load("many")
     assert (node.rows(), count("loading-")) == ([(2 * it, 2 * it + 1, 1) for it in range(2003)], 0)
-
-
-def test_a_refusal_after_the_first_2000_files_says_that_those_are_saved(node: Loader) -> None:
-    for it in range(2001):
-        node.write(f"many/{it:04}.csv", f"from,to\n{2 * it},{2 * it + 1}\n")
-    asked = itertools.count()
-    with refusing(node, 409, "conflict", lambda _, path: path.startswith("/v1/closing") and next(asked) > 0):
-        node.refuse("the first 2000 files are saved, and the load is unfinished", "many", "--at", "2020-01-01T00:00:00Z")

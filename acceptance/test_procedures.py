@@ -188,7 +188,7 @@ def test_without_the_checkpoint_epochs_say_loading_and_no_clearing_comes_before_
     flags = ["--without-checkpoint", "--keep-out-of-order"]
     new, report = salvaged(sites, [old.folder / "data-0"], *flags, epoch_every="manual")
     assert report["lost_checkpoint"] and [it["input"] for it in report["missing_batches"]] == ["flags"]
-    load(new)
+    load(new.trust_order())
     client = new.client()
     resent = go_on(client)
     assert resent.digest == last.digest

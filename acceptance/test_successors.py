@@ -200,7 +200,7 @@ def test_a_salvaged_cluster_keeps_the_order_of_a_producer_that_does_not(sites: S
     old.client().close(old.client().send([(7, True)], input="flags", batch_id=("desk", 0)))
     old.stop()
     damage_a_batch(old)
-    client = salvaged(sites, [old.folder / "data-0"])[0].client()
+    client = salvaged(sites, [old.folder / "data-0"])[0].trust_order().client()
     with pytest.raises(tidewater.Error, match="still lacks 1 of the batches"):
         client.close(1)
     with pytest.raises(tidewater.Error, match="belongs in epoch 1"):

@@ -19,6 +19,7 @@ use crate::epochs::{Epochs, rule_out_live_cluster};
 use crate::feed::Feed;
 use crate::intake::{Intake, Relatives};
 use crate::mapping::{Hints, Mapping};
+use crate::notifications::Notifications;
 use crate::overrides::OverrideFlags;
 use crate::pairs::{CLEARED, PAIR_CHANGES, UNLINKS};
 use crate::progress::Progress;
@@ -192,6 +193,9 @@ impl Kafka {
             true => Some(Settings::check(&self.debezium, mapping.is_keyed).await?),
             false => None,
         };
+        if let Some(settings) = &settings {
+            feeds[0].notifications = Notifications::open(brokers, &settings.notified_in).await?;
+        }
         let announcements = own("announcements").await?;
         let cluster = client.cluster().context("the cluster did not give its id")?;
         if progress.head().is_some_and(|it| it.round.cluster != cluster) {

@@ -14,6 +14,7 @@ use crate::keys::KeyColumn;
 use crate::late::LookBack;
 use crate::mapping::Mapping;
 use crate::mirror::{Doubt, Mirror};
+use crate::notifications::Notifications;
 use crate::pairs::{Cleared, Pair, PairRows};
 use crate::quiet::Quiet;
 use crate::recall::Recall;
@@ -29,6 +30,7 @@ pub struct Feed<'a> {
     pub source: Source<'a>,
     sieve: Sieve<'a>,
     pub mapping: Mapping,
+    pub notifications: Notifications<'a>,
     assurances: Assurances,
     /// The connector's.
     name: &'a str,
@@ -56,11 +58,12 @@ impl<'a> Feed<'a> {
         assurances: Assurances,
         name: &'a str,
     ) -> Self {
-        let (recall, look_back, quiet, resumptions, untold) = Default::default();
+        let (notifications, recall, look_back, quiet, resumptions, untold) = Default::default();
         Self {
             source,
             sieve,
             mapping,
+            notifications,
             assurances,
             name,
             recall,
@@ -113,10 +116,14 @@ impl<'a> Feed<'a> {
         let mirror = before.mirror.clone().map_or_else(|| Mirror::new(self.name), Mirror::renewed);
         let is_quiet = self.quiet.has_lasted(mirror.waiting(), &spans, self.source.polled());
         let mirror = self.mapping.is_keyed.then_some(mirror);
+        let is_read = self.source.polled().iter().zip(&spans).all(|it| it.1.offsets.end >= *it.0);
+        let empty_tables =
+            self.notifications.empty_tables(is_read, (&mut self.sieve, &self.mapping)).await?;
         let (rules, records) = (
             Rules {
                 mirror,
                 is_quiet,
+                empty_tables,
                 gives_pairs,
                 start_at: before.start_at,
                 ..Rules::new(&self.mapping)
@@ -131,6 +138,7 @@ impl<'a> Feed<'a> {
             vetted: before.vetted && before.mapping.events == self.mapping.events,
             spans,
             is_quiet,
+            empty_tables: sifted.empty_tables.clone(),
             mirror: sifted.mirror.take(),
             ..before.emptied()
         };
@@ -292,10 +300,27 @@ impl<'a> Feed<'a> {
     /// The rows that `part` was written for, in a round of this `format`.
     pub async fn again(&mut self, part: &Part, format: u32, gives_pairs: bool) -> Result<Sifted> {
         let records = self.source.reread(part).await?;
-        let Part { mapping, repeats, cleared, mirror_before: mirror, is_quiet, start_at, .. } =
-            part.clone();
-        let rules =
-            Rules { format, mapping, repeats, cleared, mirror, is_quiet, gives_pairs, start_at };
+        let Part {
+            mapping,
+            repeats,
+            cleared,
+            mirror_before: mirror,
+            is_quiet,
+            empty_tables,
+            start_at,
+            ..
+        } = part.clone();
+        let rules = Rules {
+            format,
+            mapping,
+            repeats,
+            cleared,
+            mirror,
+            is_quiet,
+            empty_tables,
+            gives_pairs,
+            start_at,
+        };
         let sifted = self.sieve.sift(rules, records.into()).await?;
         if part.mapping.registry {
             self.sieve.refuse_other_registry(&sifted)?;

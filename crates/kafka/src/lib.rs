@@ -37,7 +37,7 @@
 //! | `source`, `start`, `reader`, `merge` | Read the partitions in step, and notice records that Kafka has lost. |
 //! | `assurances`, `settings`, `lookout` | Stop where a batch might end at a state that the topic was never in. |
 //! | `mapping`, `encoding`, `faults`, `registry`, `input`, `sieve`, `batch_size`, `feed`, `supply` | Turn records into a batch, and stop at one that cannot be read. |
-//! | `mirror`, `quiet`, `catching_up`, `resumption`, `moving` | Turn a table's changes into keyed rows, which may come twice or late. |
+//! | `mirror`, `quiet`, `catching_up`, `resumption`, `notifications`, `moving` | Turn a table's changes into keyed rows, which may come twice or late. |
 //! | `keys`, `last_epoch`, `repeats`, `recall` | For other inputs, keep the order of settings, and leave out what Debezium repeats. |
 //! | `pairs`, `late`, `roster`, `takeover` | Keep the topics of links and unlinks in order, within one connector. |
 //! | `formats`, `round`, `progress`, `batches`, `delivery`, `intake` | Apply each batch exactly once. |
@@ -67,6 +67,7 @@ mod mapping;
 mod merge;
 mod mirror;
 mod moving;
+mod notifications;
 mod offsets;
 mod offsets_only;
 mod overrides;

@@ -6,10 +6,11 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `repeats` | Finds what Debezium has written before, and proves it. |
-//! | `stream`, `ruler`, `snapshots` | Give versions, and the floors of truncations and snapshots. |
+//! | `stream`, `ruler`, `snapshots`, `emptying` | Give versions, and the floors of truncations and snapshots. |
 //! | `tables`, `table` | Keep each table's rows in one source, under one form of key. |
 //! | `sixth` | Reads the rounds of format 6. |
 
+mod emptying;
 mod keyed;
 mod position;
 mod repeats;
@@ -25,6 +26,7 @@ mod tests;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+pub use self::emptying::EmptyTable;
 pub use self::keyed::{Doubt, Keyed};
 pub use self::tables::Setting;
 use self::tables::Tables;

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::formats::{FIRST_FORMAT, FORMAT, TYPED_FORMAT};
 use crate::mapping::Mapping;
-use crate::mirror::Mirror;
+use crate::mirror::{EmptyTable, Mirror};
 use crate::pairs::{Cleared, PAIR_CHANGES};
 use crate::record::{self, Record};
 use crate::repeats::{Events, Latest, Repeats};
@@ -85,6 +85,9 @@ pub struct Part {
     /// Whether the floors that were waiting for quiet partitions are in the batch.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_quiet: bool,
+    /// The snapshots of empty tables that the batch follows.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub empty_tables: Vec<EmptyTable>,
     /// Absent until the topic has had a Debezium event.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub events: Option<Events>,
@@ -240,9 +243,9 @@ impl Part {
 
     /// The part that follows this one if nothing happens.
     pub fn emptied(&self) -> Self {
-        let (spans, (mirror_before, is_quiet, repeats, cleared)) =
+        let (spans, (mirror_before, is_quiet, empty_tables, repeats, cleared)) =
             (self.spans.iter().map(Span::emptied).collect(), Default::default());
-        Self { spans, mirror_before, is_quiet, repeats, cleared, ..self.clone() }
+        Self { spans, mirror_before, is_quiet, empty_tables, repeats, cleared, ..self.clone() }
     }
 }
 

@@ -34,6 +34,8 @@ pub struct Settings<'a> {
     http: reqwest::Client,
     places: &'a Places,
     is_keyed: bool,
+    /// The topics of Debezium's notifications, if the rows are keyed.
+    pub notified_in: Vec<String>,
 }
 
 /// The value of `--kafka-connect`, as the URL of that connector's settings.
@@ -60,9 +62,10 @@ impl<'a> Settings<'a> {
         let trusted = if has_tls { trusted(None)? } else { Vec::new() };
         let http =
             trusted.into_iter().fold(http, |http, it| http.add_root_certificate(it)).build()?;
-        let settings = Self { http, places, is_keyed };
+        let mut settings = Self { http, places, is_keyed, notified_in: Vec::new() };
         for (place, config) in settings.read_all().await {
-            judge(&config?, is_keyed).context(place)?;
+            let topic = judge(&config?, is_keyed).context(place)?;
+            settings.notified_in.extend(topic.filter(|it| !settings.notified_in.contains(it)));
         }
         Ok(settings)
     }
@@ -73,7 +76,11 @@ impl<'a> Settings<'a> {
             sleep(CHECK_SETTINGS_EVERY).await;
             for (place, config) in self.read_all().await {
                 match config {
-                    Ok(config) => judge(&config, self.is_keyed).context(place)?,
+                    Ok(config) => ensure!(
+                        (judge(&config, self.is_keyed).context(place)?)
+                            .is_none_or(|it| self.notified_in.contains(&it)),
+                        "Debezium's notification.sink.topic.name has changed; start this again"
+                    ),
                     Err(why) => eprintln!("warning: {why:#}"),
                 }
             }
@@ -129,7 +136,8 @@ fn of_properties(text: &[u8]) -> Result<Config> {
     properties_in(text).map(|it| it.map(|(_, name, value)| (renamed(name), value))).collect()
 }
 
-fn judge(config: &Config, is_keyed: bool) -> Result<()> {
+/// Gives the topic of the notifications, if the rows need those.
+fn judge(config: &Config, is_keyed: bool) -> Result<Option<String>> {
     let get = |name: &str| config.get(name).map(|it| it.trim().to_lowercase());
     let class = get("connector.class").unwrap_or_default();
     ensure!(class.contains("debezium") || !class.contains('.'), "that connector is not Debezium's");
@@ -144,6 +152,9 @@ fn judge(config: &Config, is_keyed: bool) -> Result<()> {
     };
     let keeps_nulls = get("value.converter.replace.null.with.default").as_deref() == Some("false")
         || get("value.converter.ignore.default.for.nullables").as_deref() == Some("true");
+    let has_sink = get("notification.enabled.channels")
+        .is_some_and(|it| it.split(',').any(|it| it.trim() == "sink"));
+    let notified_in = config.get("notification.sink.topic.name").filter(|_| has_sink && is_keyed);
     let wanted = if !skipped.split(',').all(is_harmless) {
         "skipped.operations=none"
     } else if !keeps_nulls || get("value.converter").is_none() {
@@ -151,10 +162,14 @@ fn judge(config: &Config, is_keyed: bool) -> Result<()> {
     } else if !is_keyed && get("snapshot.max.threads").is_some_and(|it| it != "1") {
         "snapshot.max.threads=1"
     } else {
-        return Ok(());
+        ensure!(
+            notified_in.is_some() || !is_keyed,
+            "Debezium needs notification.enabled.channels=sink and a notification.sink.topic.name, since nothing else shows a snapshot that finds the table empty"
+        );
+        return Ok(notified_in.map(|it| it.trim().to_owned()));
     };
     let repair = if is_keyed {
-        "have it take a whole snapshot, which repairs the links (if the table is empty, run this once with --gone-table instead)"
+        "have it take a whole snapshot, which repairs the links"
     } else {
         "feed a new cluster from a new topic, if it has done harm"
     };

@@ -20,7 +20,7 @@ use crate::formats::{Dialect, FIRST_FORMAT, FORMAT, HEADER_FORMAT, STRICT_FORMAT
 use crate::input::{self, Rows};
 use crate::keys::{self, KeyColumn, Keys};
 use crate::mapping::Mapping;
-use crate::mirror::{Doubt, Keyed, Mirror, Setting};
+use crate::mirror::{Doubt, EmptyTable, Keyed, Mirror, Setting};
 use crate::overrides::Overrides;
 use crate::pairs::{Cleared, PairRows};
 use crate::record::{Found, Record, Records};
@@ -52,6 +52,7 @@ pub struct Rules {
     pub mirror: Option<Mirror>,
     /// Whether the floors that were waiting are to be sent.
     pub is_quiet: bool,
+    pub empty_tables: Vec<EmptyTable>,
     /// Whether the rows are to join those of other topics, and so go to `pairs`.
     pub gives_pairs: bool,
     /// The records with earlier timestamps are left out.
@@ -75,6 +76,8 @@ pub struct Sifted {
     /// The records after which the keyed rows may differ from the table.
     pub doubts: Vec<(Found, Doubt)>,
     pub overtaken: Overtaken,
+    /// Those of the rules' that have counted.
+    pub empty_tables: Vec<EmptyTable>,
     /// As the rows leave it, if they are keyed.
     pub mirror: Option<Mirror>,
     pub pairs: PairRows,
@@ -113,6 +116,7 @@ impl Rules {
             cleared: Cleared::default(),
             mirror: None,
             is_quiet: false,
+            empty_tables: Vec::new(),
             gives_pairs: false,
             start_at: None,
         }
@@ -140,12 +144,18 @@ impl Rules {
         let (Notes { keys, pairs, events, changes, rejects, tally }, mut mirror) =
             (notes, self.mirror.clone());
         let (hints, partitions) = (&self.mapping.hints, records.len());
-        let setting = Setting { hints, partitions, is_quiet: self.is_quiet };
+        let setting = Setting {
+            hints,
+            partitions,
+            is_quiet: self.is_quiet,
+            empty_tables: &self.empty_tables,
+        };
         let mut keyed = mirror.as_mut().map(|it| it.follow(&changes, setting)).transpose()?;
         let has_keyed_rows = keyed.as_ref().is_some_and(Keyed::has_rows);
         let doubts = keyed.as_mut().map(|it| std::mem::take(&mut it.doubts)).unwrap_or_default();
         let overtaken =
             keyed.as_mut().map(|it| std::mem::take(&mut it.overtaken)).unwrap_or_default();
+        let empty_tables = keyed.as_ref().map(|it| it.empty_tables.clone()).unwrap_or_default();
         let (bytes, batch) = match keyed {
             Some(keyed) => (keyed.csv.len(), Batch::csv(keyed.csv)),
             None => {
@@ -165,6 +175,7 @@ impl Rules {
             has_keyed_rows,
             doubts,
             overtaken,
+            empty_tables,
             mirror,
             pairs,
             polled: Vec::new(),
@@ -256,7 +267,7 @@ impl Sieve<'_> {
         spawn_blocking(move || rules.sift((&topic, &input), &schemas, &records)).await?
     }
 
-    async fn schemas(&mut self, rules: &Rules, records: &Records) -> Result<Schemas> {
+    pub async fn schemas(&mut self, rules: &Rules, records: &Records) -> Result<Schemas> {
         if !rules.mapping.registry || records.iter().all(Vec::is_empty) {
             return Ok(Schemas::new());
         }

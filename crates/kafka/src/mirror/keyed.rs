@@ -5,6 +5,7 @@ use std::io::Write;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 
+use super::emptying::EmptyTable;
 use crate::catching_up::Overtaken;
 use crate::encoding::Change;
 use crate::record::Found;
@@ -18,6 +19,8 @@ pub struct Keyed {
     /// The records after which the links may differ from the table.
     pub doubts: Vec<(Found, Doubt)>,
     pub overtaken: Overtaken,
+    /// The snapshots of empty tables that have counted.
+    pub empty_tables: Vec<EmptyTable>,
 }
 
 /// Why only a new snapshot can show that the links equal the table.
@@ -27,6 +30,10 @@ pub enum Doubt {
         "the snapshot that ends here cannot remove the rows that it lacks, since it was read out of Debezium's order"
     )]
     PassedSnapshot,
+    #[error(
+        "this change has passed the notification of a snapshot that found the table empty, so the rows from before that cannot be removed"
+    )]
+    PassedEmptySnapshot,
     #[error(
         "this truncation reached Kafka after later changes, and the rows before it cannot be told from theirs"
     )]
@@ -64,7 +71,8 @@ pub enum Doubt {
 
 impl Keyed {
     pub fn new() -> Self {
-        Self { csv: HEADER.into(), doubts: Vec::new(), overtaken: Overtaken::default() }
+        let (doubts, overtaken, empty_tables) = Default::default();
+        Self { csv: HEADER.into(), doubts, overtaken, empty_tables }
     }
 
     pub fn has_rows(&self) -> bool {

@@ -3,6 +3,7 @@
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
+use super::emptying::{Emptying, Readings};
 use super::keyed::{Doubt, Keyed, NO_PAIR};
 use super::position::{Position, remember};
 use super::repeats::Verdict;
@@ -39,6 +40,7 @@ pub struct Table {
     waiting: Option<Position>,
     #[serde(skip_serializing_if = "Option::is_none")]
     lone: Option<LoneRow>,
+    pub readings: Readings,
 }
 
 /// A snapshot's first row, while no other has come. If another table follows in that snapshot, Debezium marks a
@@ -75,6 +77,7 @@ impl Table {
             has_filler_key: true,
             lowest: Some(Position(0)),
             truncations: truncation.into_iter().collect(),
+            readings: Readings::inherited(),
             ..self
         }
     }
@@ -114,6 +117,7 @@ impl Table {
         out.keyed.overtaken.note(found, out.stream.overtaking_snapshot(change));
         let lowest = self.lowest.into_iter().fold(Position::of(version), Position::min);
         self.lowest = Some(lowest);
+        self.readings.note_row(found, change.read_at);
         if self.is_inherited && change.key.true_key.is_some_and(|it| it != *key) {
             out.keyed.write((out.source, self.suffix), (key, version, "delete"), NO_PAIR)?;
         }
@@ -132,6 +136,7 @@ impl Table {
             Some(Ok(floor)) => {
                 self.ended = Some((row.id, found.partition, change.read_at_ns));
                 self.waiting = self.waiting.max(Some(floor));
+                self.readings.note_floor(change.read_at);
                 self.keys.retain(|it| change.key.form.as_ref().is_none_or(|now| it.admits(now)));
                 // If no row can lie below it, there is nothing to wait for.
                 self.release(floor <= lowest, 0..usize::MAX, out)?;
@@ -199,13 +204,28 @@ impl Table {
         }
         match out.stream.truncate(at) {
             Ok(floor) => {
-                self.truncated = self.truncated.max(floor);
-                self.lone.take_if(|it| it.position <= floor);
-                self.write_floor(floor, out)?;
+                self.readings.note_floor(change.read_at);
+                self.remove_below(floor, out)?;
             }
             Err(doubt) => out.keyed.doubts.push((found, doubt)),
         }
         Ok(())
+    }
+
+    /// Takes a snapshot that found no row `at` this time. Returns false if that changes nothing.
+    pub fn empty(&mut self, at: i64, out: &mut Outlet) -> Result<bool> {
+        match self.readings.empty(at) {
+            Emptying::Nothing => return Ok(false),
+            Emptying::All => self.remove_below(out.stream.rise_above(Position(0)), out)?,
+            Emptying::Passed(found) => out.keyed.doubts.push((found, Doubt::PassedEmptySnapshot)),
+        }
+        Ok(true)
+    }
+
+    fn remove_below(&mut self, floor: Position, out: &mut Outlet) -> Result<()> {
+        self.truncated = self.truncated.max(floor);
+        self.lone.take_if(|it| it.position <= floor);
+        self.write_floor(floor, out)
     }
 
     /// Whether the last truncation has passed this `change`, whose `partition` was slower.

@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use anyhow::{Result, bail};
 use serde::{Deserialize, Serialize};
 
+use super::emptying::EmptyTable;
 use super::keyed::{Keyed, NO_PAIR, in_order};
 use super::position::Position;
 use super::stream::Stream;
@@ -36,6 +37,8 @@ pub struct Setting<'a> {
     pub partitions: usize,
     /// Whether the floors that were waiting have waited long enough.
     pub is_quiet: bool,
+    /// The earliest is first.
+    pub empty_tables: &'a [EmptyTable],
 }
 
 impl Tables {
@@ -53,12 +56,17 @@ impl Tables {
     }
 
     pub fn follow(&mut self, changes: &[(Found, Change)], setting: Setting) -> Result<Keyed> {
-        let Setting { hints, partitions, is_quiet } = setting;
+        let Setting { hints, partitions, is_quiet, empty_tables } = setting;
         let (mut keyed, mut touched) = (Keyed::new(), BTreeSet::new());
         let gone = Vec::from_iter(hints.gone_table.iter().flat_map(|it| TableName::hashes_of(it)));
         self.remove(&gone, &mut keyed)?;
         let due = if is_quiet { self.waiting() } else { Vec::new() };
+        self.tables.iter_mut().for_each(|it| it.readings.begin(empty_tables));
+        let mut empty_tables = empty_tables.iter().peekable();
         for (found, change) in in_order(changes) {
+            while let Some(it) = empty_tables.next_if(|it| it.at < change.read_at) {
+                self.empty(it, &mut keyed)?;
+            }
             match change.does {
                 Does::Tombstone(_) if !self.is_flattened => continue,
                 Does::Tombstone(_) => {}
@@ -73,6 +81,7 @@ impl Tables {
             let (table, mut out) = self.outlet(index, change.writer, &mut keyed);
             table.follow((found, change), hints.new_key.as_deref(), &mut out)?;
         }
+        empty_tables.filter(|it| it.is_due).try_for_each(|it| self.empty(it, &mut keyed))?;
         for index in 0..self.tables.len() {
             let Some(writer) = self.tables[index].writer else { continue };
             let (table, mut out) = self.outlet(index, writer, &mut keyed);
@@ -83,6 +92,18 @@ impl Tables {
             }
         }
         Ok(keyed)
+    }
+
+    /// Removes the rows of the table that a `snapshot` found empty, if it is one of these.
+    fn empty(&mut self, snapshot: &EmptyTable, keyed: &mut Keyed) -> Result<()> {
+        let is_named = |it: &Table| it.names.last().is_some_and(|it| snapshot.names.contains(it));
+        let Some(index) = self.tables.iter().position(is_named) else { return Ok(()) };
+        let writer = self.tables[index].writer.unwrap_or_default();
+        let (table, mut out) = self.outlet(index, writer, keyed);
+        if table.empty(snapshot.at, &mut out)? {
+            keyed.empty_tables.push(*snapshot);
+        }
+        Ok(())
     }
 
     /// The index of the table with this `name`.

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use crate::encoding::tests::change_with;
 use crate::mapping::Hints;
-use crate::mirror::{Doubt, Mirror, Setting};
+use crate::mirror::{Doubt, EmptyTable, Mirror, Setting};
 use crate::record::Found;
 
 pub const PARTITIONS: usize = 3;
@@ -15,6 +15,7 @@ pub const PARTITIONS: usize = 3;
 pub struct Cluster {
     pub mirror: Mirror,
     pub hints: Hints,
+    pub empty_tables: Vec<EmptyTable>,
     /// By source and key, the greatest version and its account.
     rows: BTreeMap<(String, String), (u128, Option<u64>)>,
     floors: BTreeMap<String, u128>,
@@ -27,8 +28,8 @@ pub struct Cluster {
 
 impl Cluster {
     pub fn new() -> Self {
-        let (hints, rows, floors, horizon, doubts, sent) = Default::default();
-        Self { mirror: Mirror::new("t"), hints, rows, floors, horizon, doubts, sent }
+        let (hints, empty_tables, rows, floors, horizon, doubts, sent) = Default::default();
+        Self { mirror: Mirror::new("t"), hints, empty_tables, rows, floors, horizon, doubts, sent }
     }
 
     /// A connector of release 0.6, until its mirror is renewed.
@@ -64,8 +65,15 @@ impl Cluster {
         is_quiet: bool,
     ) -> Result<()> {
         let mut mirror = self.mirror.clone();
-        let keyed = mirror
-            .follow(changes, Setting { hints: &self.hints, partitions: PARTITIONS, is_quiet })?;
+        let keyed = mirror.follow(
+            changes,
+            Setting {
+                hints: &self.hints,
+                partitions: PARTITIONS,
+                is_quiet,
+                empty_tables: &self.empty_tables,
+            },
+        )?;
         let csv = String::from_utf8(keyed.csv).unwrap();
         self.doubts.extend(keyed.doubts.iter().map(|it| it.1));
         self.mirror = serde_json::from_str(&serde_json::to_string(&mirror).unwrap()).unwrap();

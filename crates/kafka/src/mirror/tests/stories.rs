@@ -4,9 +4,9 @@ use serde_json::{Value, json};
 
 use super::cluster::{Cluster, event, postgres};
 use crate::encoding::tests::change_of;
-use crate::encoding::{Does, Origin};
-use crate::mirror::Doubt;
+use crate::encoding::{Does, Origin, TableName};
 use crate::mirror::stream::HORIZON_EVERY;
+use crate::mirror::{Doubt, EmptyTable};
 use crate::record::Found;
 
 fn last_of(events: &[(&str, u64, u64, Value)]) -> Vec<u64> {
@@ -150,8 +150,12 @@ fn the_horizon_passes_no_row_of_a_transaction_however_large_or_long_open() {
                 change.does = Does::Delete([0; 16]);
                 assert!(matches!(change.origin, Origin::Log(_)));
             }
-            let setting =
-                crate::mirror::Setting { hints: &cluster.hints, partitions: 1, is_quiet: false };
+            let setting = crate::mirror::Setting {
+                hints: &cluster.hints,
+                partitions: 1,
+                is_quiet: false,
+                empty_tables: &[],
+            };
             mirror.follow(&changes, setting).unwrap();
         }
         cluster.mirror = mirror;
@@ -365,6 +369,49 @@ fn a_snapshots_lone_first_row_is_in_doubt_only_if_there_were_rows_to_remove() {
         let doubts = Vec::from_iter((had_rows && !has_more).then_some(Doubt::LoneRow));
         assert_eq!(cluster.doubts, doubts);
     }
+}
+
+/// Inserts the row of this `key` into `shop.public.links`. Debezium reads it at that time.
+fn insert_at(cluster: &mut Cluster, key: u64) {
+    let source =
+        json!({"name": "shop", "schema": "public", "table": "links", "lsn": key, "ts_ms": key});
+    cluster.take(0, key, &event("c", key, &source, key.cast_signed()));
+}
+
+fn empty_at(table: &str, at: i64, is_due: bool) -> EmptyTable {
+    EmptyTable { names: TableName::hashes_of(&format!("shop.public.{table}")), at, is_due }
+}
+
+#[test]
+fn the_snapshot_of_an_empty_table_removes_only_its_earlier_rows_and_only_once() {
+    let mut cluster = Cluster::new();
+    cluster.empty_tables =
+        vec![empty_at("links", 5, true), empty_at("other", 15, true), empty_at("links", 25, false)];
+    [10, 20].into_iter().for_each(|it| insert_at(&mut cluster, it));
+    assert_eq!(cluster.accounts(), [10, 20]);
+    [30, 40].into_iter().for_each(|it| insert_at(&mut cluster, it));
+    assert_eq!(cluster.accounts(), [30, 40]);
+    cluster.empty_tables.push(empty_at("links", 45, true));
+    cluster.wait();
+    assert_eq!((cluster.accounts(), &cluster.doubts), (vec![], &vec![]));
+
+    insert_at(&mut cluster, 60);
+    cluster.empty_tables.push(empty_at("links", 50, true));
+    cluster.wait();
+    assert_eq!((cluster.accounts(), cluster.doubts), (vec![60], vec![Doubt::PassedEmptySnapshot]));
+}
+
+#[test]
+fn the_rows_of_format_6_outlast_the_empty_snapshots_from_before_its_upgrade() {
+    let mut cluster = Cluster::of_format_6();
+    insert_at(&mut cluster, 10);
+    (cluster.mirror, cluster.empty_tables) =
+        (cluster.mirror.clone().renewed(), vec![empty_at("links", 5, true)]);
+    (0..2).for_each(|_| cluster.wait());
+    assert_eq!(cluster.accounts(), [10]);
+    cluster.empty_tables.push(empty_at("links", 15, true));
+    cluster.wait();
+    assert_eq!(cluster.accounts(), [0; 0]);
 }
 
 #[test]

@@ -1,0 +1,73 @@
+//! Which of a table's rows a snapshot removes that finds the table empty, and so has no record in its topic.
+//!
+//! Debezium reads no change while it takes a whole snapshot, so its clock parts the rows that go from those that stay.
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::Found;
+
+/// A snapshot that found no row.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct EmptyTable {
+    /// The hashes that the table's name can have.
+    pub names: [u64; 4],
+    /// By Debezium's clock, in milliseconds.
+    pub at: i64,
+    /// Whether it counts at the end of a round, though no later change has come.
+    pub is_due: bool,
+}
+
+/// When Debezium read a table's rows, in milliseconds.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Readings {
+    first: Option<i64>,
+    /// With its partition and offset.
+    last: Option<(i64, usize, i64)>,
+    /// No snapshot up to this time has anything left to remove.
+    cleared: i64,
+}
+
+/// What an empty snapshot does to a table.
+pub enum Emptying {
+    Nothing,
+    /// All the rows so far go.
+    All,
+    /// It has come after this record of a row that must stay.
+    Passed(Found),
+}
+
+impl Readings {
+    /// Those of a table of format 6, which kept none. It has got past any snapshot that [is known](Self::begin).
+    pub fn inherited() -> Self {
+        Self { first: Some(i64::MIN), last: None, cleared: i64::MAX }
+    }
+
+    /// Takes the snapshots that are `known` as a round begins.
+    pub fn begin(&mut self, known: &[EmptyTable]) {
+        if self.cleared == i64::MAX {
+            self.cleared = known.last().map_or(0, |it| it.at);
+        }
+    }
+
+    pub fn note_row(&mut self, found: Found, read_at: i64) {
+        self.first = Some(self.first.unwrap_or(read_at).min(read_at));
+        self.last = self.last.max(Some((read_at, found.partition, found.offset)));
+    }
+
+    /// A truncation or a snapshot that was read at this time has removed all earlier rows.
+    pub fn note_floor(&mut self, read_at: i64) {
+        self.cleared = self.cleared.max(read_at);
+    }
+
+    /// Each snapshot counts only once, so that a clock which steps back later loses no row.
+    pub fn empty(&mut self, at: i64) -> Emptying {
+        if at <= self.cleared || self.first.is_none_or(|it| it >= at) {
+            return Emptying::Nothing;
+        }
+        self.cleared = at;
+        match self.last.filter(|it| it.0 > at) {
+            Some((_, partition, offset)) => Emptying::Passed(Found { partition, offset, time: 0 }),
+            None => Emptying::All,
+        }
+    }
+}
