@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import time
 from pathlib import Path
 
 import pytest
@@ -94,34 +95,75 @@ def test_it_stops_at_a_snapshot_whose_only_row_is_not_marked_as_the_last(sites: 
     assert set(after_a_snapshot(topic, tally, event("r", 20, 2, link(2), snapshot="last"))) == {2}
 
 
+def read(key: int, op: str = "c", at: int | None = None, **source: object) -> tuple[bytes, bytes]:
+    """A row of `shop.public.links`. By default its key is also its place, and when Debezium read it."""
+    value, name = event(op, at or key, key, link(key), name="shop", schema="public", table="links", **source)
+    return json.dumps(json.loads(value) | {"ts_ms": at or key}).encode(), name
+
+
+def scanned(at: int, rows: int) -> bytes:
+    """The notification of a snapshot of that table."""
+    data = {"connector_name": "shop", "scanned_collection": "public.links", "status": "SUCCEEDED"}
+    note = {"aggregate_type": "Initial Snapshot", "type": "TABLE_SCAN_COMPLETED", "timestamp": at}
+    return json.dumps({"payload": note | {"additional_data": data | {"total_rows_scanned": str(rows)}}}).encode()
+
+
+def notify(topic: Topic, file: Path) -> None:
+    """Has the topic's connectors read notifications from `.notes`."""
+    topic.create(".notes")
+    file.write_text(json.dumps(OF_CONNECT | {"notification.sink.topic.name": f"{topic.name}.notes"}))
+    topic.assurances += [SET_UP, "--debezium-settings", str(file)]
+
+
+def test_a_snapshot_removes_no_row_until_all_that_debezium_has_counted_have_come(
+    sites: Sites, topic: Topic, tmp_path: Path
+) -> None:
+    tally = Tally(site := sites(nodes=1))
+    notify(topic, tmp_path / "shop.json")
+    topic.connect(site)
+    for key in 1, 2, 3:
+        topic.write([read(key)], partition=key - 1)
+        tally.reaches(key)
+    topic.write([read(1, "r", 10, snapshot="last")], partition=0)
+    topic.write([scanned(11, rows=2)], ".notes")
+    tally.reaches(4)
+    # Debezium's producer waits for a silent broker, for longer than a quiet partition is waited for.
+    time.sleep(6)
+    assert (tally.count(), set(linked(site))) == (4, {1, 2, 3})
+    topic.write([read(2, "r", 10, snapshot="first")], partition=1)
+    tally.reaches(6)
+    assert set(linked(site)) == {1, 2}
+
+
+def test_a_start_that_was_given_a_time_does_not_make_a_table_skip_its_snapshot(sites: Sites, topic: Topic) -> None:
+    now = int(time.time())
+    topic.write([event("r", 1, 1, link(1), snapshot="last")], partition=0, timestamp_ms=(now - 90) * 1000)
+    topic.write([event("c", 2, 2, link(2))], partition=0)
+    since = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(now - 60))
+    assert SET_UP in refusal(topic, site := sites(nodes=1), "--start-at", since)
+    assert "would skip Debezium's snapshot" in refusal(topic, site, SET_UP)
+    topic.connect(site, SET_UP, "--name", f"{topic.name}-2")
+    Tally(site).reaches(3)
+    assert set(linked(site)) == {1, 2}
+
+
 def test_a_snapshot_of_an_empty_table_removes_its_rows_also_in_a_restored_cluster(
     sites: Sites, topic: Topic, folder: Path, tmp_path: Path
 ) -> None:
-    def insert(key: int) -> tuple[bytes, bytes]:
-        value, name = event("c", key, key, link(key), name="shop", schema="public", table="links")
-        return json.dumps(json.loads(value) | {"ts_ms": key}).encode(), name
-
-    def scanned(at: int, rows: int) -> bytes:
-        data = {"connector_name": "shop", "scanned_collection": "public.links", "status": "SUCCEEDED"}
-        note = {"aggregate_type": "Initial Snapshot", "type": "TABLE_SCAN_COMPLETED", "timestamp": at}
-        return json.dumps({"payload": note | {"additional_data": data | {"total_rows_scanned": str(rows)}}}).encode()
-
     tally = Tally(old := sites(nodes=1))
     tally.count()
     old.back_up(folder.as_uri())
     (file := tmp_path / "shop.json").write_text(json.dumps(OF_CONNECT | {"notification.enabled.channels": "log"}))
-    topic.assurances += [SET_UP, "--debezium-settings", str(file)]
-    assert "notification.enabled.channels=sink" in refusal(topic, old)
-    file.write_text(json.dumps(OF_CONNECT | {"notification.sink.topic.name": f"{topic.name}.notes"}))
-    topic.create(".notes")
-    topic.write([insert(10), insert(20), insert(30)], partition=0)
+    assert "notification.enabled.channels=sink" in refusal(topic, old, SET_UP, "--debezium-settings", str(file))
+    notify(topic, file)
+    topic.write([read(10), read(20), read(30)], partition=0)
     topic.write([scanned(15, rows=0), scanned(25, rows=1)], ".notes")
     topic.connect(old)
     tally.reaches(4)
     assert set(linked(old)) == {20, 30}
     topic.write([scanned(35, rows=0)], ".notes")
     tally.reaches(5)
-    assert set(after_writing(topic, tally, insert(40))) == {40}
+    assert set(after_writing(topic, tally, read(40))) == {40}
 
     topic.disconnect()
     result_of((new := sites(nodes=1, empty=True)).begin_restore(folder.as_uri()))

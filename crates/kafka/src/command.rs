@@ -169,6 +169,10 @@ impl Kafka {
         let wants_keys = debezium_set_up
             && mapping.may_be_keyed(&job)
             && !(no_keys || reused_keys || self.hints.plain_rows);
+        ensure!(
+            !debezium_set_up || head.is_none_or(|it| it.has_begun() || it.main.start_at.is_none()),
+            "this connector was first given --start-at, and would skip Debezium's snapshot; a table's topic must be read from its start, into a cluster that has no backfill of it, so give a new --name"
+        );
         // This comes first, since the advice below may be to move to keys.
         ensure!(
             !wants_keys || self.also.is_empty(),

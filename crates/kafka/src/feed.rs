@@ -113,12 +113,21 @@ impl<'a> Feed<'a> {
         if !self.assurances.split_transactions && records.iter().any(|it| !it.is_empty()) {
             self.source.rule_out_transactions(&spans, &records).await?;
         }
-        let mirror = before.mirror.clone().map_or_else(|| Mirror::new(self.name), Mirror::renewed);
+        let mut mirror =
+            before.mirror.clone().map_or_else(|| Mirror::new(self.name), Mirror::renewed);
         let is_quiet = self.quiet.has_lasted(mirror.waiting(), &spans, self.source.polled());
+        self.notifications.catch_up(&mut self.sieve, &self.mapping).await?;
+        let mut short = Vec::new();
+        mirror.ask_whole(|it| {
+            let is_whole = self.notifications.is_whole(&it);
+            let is_given_up = is_quiet && self.quiet.is_overdue()
+                || self.sieve.may_set_aside(it.found.partition, it.found.offset);
+            short.extend((!is_whole && is_given_up).then_some((it.found, Doubt::ShortSnapshot)));
+            is_whole || is_given_up
+        });
         let mirror = self.mapping.is_keyed.then_some(mirror);
         let is_read = self.source.polled().iter().zip(&spans).all(|it| it.1.offsets.end >= *it.0);
-        let empty_tables =
-            self.notifications.empty_tables(is_read, (&mut self.sieve, &self.mapping)).await?;
+        let empty_tables = self.notifications.empty_tables(is_read);
         let (rules, records) = (
             Rules {
                 mirror,
@@ -132,12 +141,14 @@ impl<'a> Feed<'a> {
         );
         let sift = self.sieve.sift(rules.clone(), records.clone());
         let mut sifted = tokio::join!(sift, self.source.fetch_ahead(most)).0?;
+        sifted.doubts.extend(short);
+        let has_records = spans.iter().any(|it| !it.offsets.is_empty());
         let mut part = Part {
             mapping: self.mapping.clone(),
             fits: before.fits && before.mapping.events == self.mapping.events,
             vetted: before.vetted && before.mapping.events == self.mapping.events,
             spans,
-            is_quiet,
+            is_quiet: is_quiet && (sifted.has_keyed_rows || has_records),
             empty_tables: sifted.empty_tables.clone(),
             mirror: sifted.mirror.take(),
             ..before.emptied()

@@ -28,6 +28,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::emptying::EmptyTable;
 pub use self::keyed::{Doubt, Keyed};
+pub use self::table::Ending;
 pub use self::tables::Setting;
 use self::tables::Tables;
 use crate::encoding::Change;
@@ -60,6 +61,13 @@ impl Mirror {
         match self {
             Self::Current(it) => it.follow(changes, setting),
             Self::Sixth(it) => it.follow(changes, setting.hints.new_key.as_deref()),
+        }
+    }
+
+    /// No snapshot removes a row until it has been told that it `is_whole`.
+    pub fn ask_whole(&mut self, is_whole: impl FnMut(Ending) -> bool) {
+        if let Self::Current(it) = self {
+            it.ask_whole(is_whole);
         }
     }
 

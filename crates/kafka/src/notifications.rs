@@ -1,4 +1,6 @@
-//! Debezium's notifications, which are all that it writes of a snapshot that finds a table empty.
+//! Debezium's notifications, which count the rows of each snapshot.
+//!
+//! Nothing else shows that all of those have reached the topic, or that a snapshot has found a table empty.
 
 use anyhow::{Context, Result};
 use serde_json::Value;
@@ -6,7 +8,7 @@ use serde_json::Value;
 use crate::broker::{Brokers, Partition};
 use crate::encoding::{Schema, Schemas, TableName, schema_id};
 use crate::mapping::Mapping;
-use crate::mirror::EmptyTable;
+use crate::mirror::{EmptyTable, Ending};
 use crate::record::Record;
 use crate::sieve::{Rules, Sieve};
 
@@ -18,7 +20,18 @@ pub struct Notifications<'a> {
     /// Each with the first offset that has not been read.
     partitions: Vec<(Partition<'a>, i64)>,
     /// The earliest is first.
-    empty: Vec<EmptyTable>,
+    scans: Vec<Scan>,
+}
+
+/// One table's part of a whole snapshot.
+struct Scan {
+    /// The hashes that the table's name can have.
+    names: [u64; 4],
+    /// When it ended, by Debezium's clock.
+    at: i64,
+    rows: u64,
+    /// Whether the table's topic has been polled since this was read.
+    is_old: bool,
 }
 
 impl<'a> Notifications<'a> {
@@ -30,18 +43,28 @@ impl<'a> Notifications<'a> {
             let count = brokers.topic(topic).await?.partitions.len();
             partitions.extend((0..count).map(|it| (Partition::new(brokers, topic, it), 0)));
         }
-        Ok(Self { partitions, empty: Vec::new() })
+        Ok(Self { partitions, scans: Vec::new() })
     }
 
-    /// All the snapshots of empty tables so far. Those that were known before the table's topic was last polled are
-    /// due, if it `is_read` as far as that poll found.
-    pub async fn empty_tables(
-        &mut self,
-        is_read: bool,
-        (sieve, mapping): (&mut Sieve<'_>, &Mapping),
-    ) -> Result<Vec<EmptyTable>> {
-        let mut all =
-            Vec::from_iter(self.empty.iter().map(|it| EmptyTable { is_due: is_read, ..*it }));
+    /// All the snapshots of empty tables so far. The old ones are due if the topic `is_read` as far as it was polled.
+    pub fn empty_tables(&self, is_read: bool) -> Vec<EmptyTable> {
+        let table =
+            |it: &Scan| EmptyTable { names: it.names, at: it.at, is_due: it.is_old && is_read };
+        self.scans.iter().filter(|it| it.rows == 0).map(table).collect()
+    }
+
+    /// Whether a snapshot has all its rows. If Debezium has never counted that table's, only later changes show it.
+    pub fn is_whole(&self, &Ending { table, read_at, rows, is_passed, .. }: &Ending) -> bool {
+        let mut scans = self.scans.iter().filter(|it| it.names.contains(&table));
+        match scans.clone().next().and(rows) {
+            Some(rows) => scans.find(|it| it.at >= read_at).is_some_and(|it| it.rows <= rows),
+            None => is_passed,
+        }
+    }
+
+    /// Reads those that have come. It follows each poll of the table's topic.
+    pub async fn catch_up(&mut self, sieve: &mut Sieve<'_>, mapping: &Mapping) -> Result<()> {
+        self.scans.iter_mut().for_each(|it| it.is_old = true);
         for (partition, next) in &mut self.partitions {
             while let end = partition.end().await?
                 && *next != end
@@ -56,24 +79,23 @@ impl<'a> Notifications<'a> {
                 let records = vec![records];
                 let schemas = sieve.schemas(&Rules::new(mapping), &records).await?;
                 let read = |it: &Record| {
-                    empty_table(&it.value, &schemas).with_context(|| {
+                    scan_in(&it.value, &schemas).with_context(|| {
                         format!("cannot read Debezium's notification at offset {} of {partition}, which must be JSON, or Avro with --schema-registry", it.offset)
                     })
                 };
                 let found = records[0].iter().map(read).collect::<Result<Vec<_>>>()?;
-                all.extend(found.iter().flatten());
-                self.empty.extend(found.iter().flatten());
+                for scan in found.into_iter().flatten() {
+                    self.scans.insert(self.scans.partition_point(|it| it.at <= scan.at), scan);
+                }
                 *next = after;
             }
         }
-        self.empty.sort_by_key(|it| it.at);
-        all.sort_by_key(|it| it.at);
-        Ok(all)
+        Ok(())
     }
 }
 
-/// The table that a notification is about, if a whole snapshot has found it empty.
-fn empty_table(value: &[u8], schemas: &Schemas) -> Result<Option<EmptyTable>> {
+/// `None` if the notification is about anything else.
+fn scan_in(value: &[u8], schemas: &Schemas) -> Result<Option<Scan>> {
     let whole: Value = match schema_id(value).map(|id| schemas.get(&id).map(|it| &**it)) {
         Some(Some(Schema::Avro(avro))) => serde_json::from_str(&avro.to_text(&value[5..])?)?,
         Some(_) => serde_json::from_slice(&value[5..])?,
@@ -82,13 +104,14 @@ fn empty_table(value: &[u8], schemas: &Schemas) -> Result<Option<EmptyTable>> {
     let note = whole.get("payload").unwrap_or(&whole);
     let field = |name| note["additional_data"][name].as_str().unwrap_or_default();
     // A blocking snapshot goes by this name too.
-    let is_empty = note["aggregate_type"] == "Initial Snapshot"
+    let is_scan = note["aggregate_type"] == "Initial Snapshot"
         && note["type"] == SCANNED
-        && (field("status"), field("total_rows_scanned")) == ("SUCCEEDED", "0");
-    if !is_empty {
+        && field("status") == "SUCCEEDED";
+    if !is_scan {
         return Ok(None);
     }
     let name = format!("{}.{}", field("connector_name"), field("scanned_collection"));
     let at = note["timestamp"].as_i64().context("it has no `timestamp`")?;
-    Ok(Some(EmptyTable { names: TableName::hashes_of(&name), at, is_due: false }))
+    let rows = field("total_rows_scanned").parse().context("it has no `total_rows_scanned`")?;
+    Ok(Some(Scan { names: TableName::hashes_of(&name), at, rows, is_old: false }))
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use tokio::time::Instant;
 
 use crate::round::Span;
-use crate::timings::{POLL_EVERY, SNAPSHOT_ARRIVES_WITHIN};
+use crate::timings::{POLL_EVERY, SNAPSHOT_ARRIVES_WITHIN, SNAPSHOT_GIVEN_UP_AFTER};
 
 #[derive(Default)]
 pub struct Quiet {
@@ -18,6 +18,11 @@ pub struct Quiet {
 }
 
 impl Quiet {
+    /// Whether it is time to stop for rows that have not come.
+    pub fn is_overdue(&self) -> bool {
+        self.waited >= SNAPSHOT_GIVEN_UP_AFTER
+    }
+
     /// Whether these `floors` may follow a round of these `spans`, after a poll that found these `ends`.
     pub fn has_lasted(&mut self, floors: Vec<u128>, spans: &[Span], ends: Vec<i64>) -> bool {
         if floors != self.floors || floors.is_empty() {

@@ -164,7 +164,7 @@ fn judge(config: &Config, is_keyed: bool) -> Result<Option<String>> {
     } else {
         ensure!(
             notified_in.is_some() || !is_keyed,
-            "Debezium needs notification.enabled.channels=sink and a notification.sink.topic.name, since nothing else shows a snapshot that finds the table empty"
+            "Debezium needs notification.enabled.channels=sink and a notification.sink.topic.name, since nothing else shows that a snapshot is whole, or has found the table empty"
         );
         return Ok(notified_in.map(|it| it.trim().to_owned()));
     };

@@ -55,9 +55,12 @@ pub const QUICKEST_DEBEZIUM_RESTART: Duration = Duration::from_millis(20);
 pub const QUICKEST_FAILOVER: Duration = Duration::from_secs(1);
 /// The threads of one Debezium snapshot give it times that are no further apart than this, before its first row's.
 pub const SNAPSHOT_THREADS_START_WITHIN: Duration = Duration::from_secs(2);
-/// A producer that a broker has turned away tries again within a second. So by this long after a snapshot's last row,
-/// a partition that could be reached all the while has had its rows too.
+/// A producer that a broker has turned away tries again within a second. So a snapshot's floor waits this long
+/// for quiet partitions, though enough rows have come, since some may have come twice.
 pub const SNAPSHOT_ARRIVES_WITHIN: Duration = Duration::from_secs(4);
+/// A producer waits 30 s for a silent broker, and Debezium may need a restart. A snapshot that still lacks rows after
+/// this long stops the connector.
+pub const SNAPSHOT_GIVEN_UP_AFTER: Duration = Duration::from_secs(300);
 /// A snapshot may have seen changes that committed this long after the time that it gives, which in MySQL is a whole second.
 pub const SNAPSHOT_TIME_LAGS_BY: Duration = Duration::from_secs(1);
 /// The changes that a snapshot has overtaken are already in the database's log. Debezium hands on what it has read every

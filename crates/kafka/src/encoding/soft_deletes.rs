@@ -1,8 +1,9 @@
 //! Whether a table's row is marked as deleted, in the field that `--soft-deletes` names.
 
 use anyhow::{Context, Result, ensure};
+use apache_avro::BigDecimal;
 use chrono::DateTime;
-use tidewater::rows::{OtherColumn, Value, Vouched};
+use tidewater::rows::{Moment, OtherColumn, Value, Vouched};
 
 use super::object::Object;
 use super::row::{RowReader, value_of};
@@ -23,19 +24,31 @@ pub fn is_deleted(row: &Object, read_at: i64, reader: &RowReader) -> Result<bool
     let name = unless.unwrap_or(name);
     let json = row.json(name)?.with_context(|| format!("it has no `{name}` for --soft-deletes"))?;
     let time = columns.types.time_named(name, json).filter(|_| dialect.is_typed());
-    if value.is_some() {
-        let is_equal = row.text(name)?.as_deref() == value
-            || dialect.is_typed()
-                && is_same_time(time.as_deref().unwrap_or(json.trim_matches('"')), value)
-            || dialect.is_typed() && Some(json) == value;
+    let cell = time.as_ref().map_or(value_of(json), |it| Value::Text(it.as_bytes()));
+    if let Some(value) = value {
+        let text = row.text(name)?;
+        if !dialect.is_typed() {
+            return Ok(text.as_deref() == Some(value));
+        }
+        let is_equal = is_equal(json, text.as_deref(), time.as_deref(), value).with_context(|| {
+            format!("its `{name}` is {json}, and whether that is `{value}` is in doubt (give --soft-deletes the value as the topic spells it)")
+        })?;
+        if !is_equal && unless.is_none() {
+            // The value may be misspelt.
+            let vouched = dialect.hints.vouched(edition(dialect.format));
+            let judged = OtherColumn::new(name, &vouched).map(|it| it.judge(cell));
+            ensure!(
+                judged.is_none_or(|it| it.is_ok()),
+                "its `{name}` is {json}, which is not `{value}`, but may mark it as deleted too (correct --soft-deletes, or give --ignore {name} if such a row is live)"
+            );
+        }
         return Ok(is_equal != unless.is_some());
     }
     // A name such as `is_active` says which way round its values are.
     let vouched = Vouched::default().with_free_text(edition(dialect.format));
     let column = |name| OtherColumn::new(name, &vouched);
     let column = column(name).filter(OtherColumn::has_telling_name).or_else(|| column("deleted"));
-    let value = time.as_ref().map_or(value_of(json), |it| Value::Text(it.as_bytes()));
-    let is_deleted = column.is_some_and(|it| it.judge(value).is_err());
+    let is_deleted = column.is_some_and(|it| it.judge(cell).is_err());
     let text = time.as_deref().unwrap_or(json.trim_matches('"'));
     ensure!(
         !(is_deleted && dialect.is_typed() && may_mean_never(text, read_at)),
@@ -44,10 +57,32 @@ pub fn is_deleted(row: &Object, read_at: i64, reader: &RowReader) -> Result<bool
     Ok(is_deleted)
 }
 
-/// MySQL's snapshot and its log spell a time differently.
-fn is_same_time(text: &str, other: Option<&str>) -> bool {
-    let time = |it| DateTime::parse_from_rfc3339(it).ok();
-    Some(text) == other || time(text).is_some_and(|it| other.and_then(time) == Some(it))
+/// Whether a cell is the `value`, by the cell's type. It has this `json` and `text`, and by its schema perhaps this
+/// `time`. `None` if the value has another type, or differs only in case, which some databases disregard.
+fn is_equal(json: &str, text: Option<&str>, time: Option<&str>, value: &str) -> Option<bool> {
+    let Some(text) = text else { return Some(value.eq_ignore_ascii_case("null")) };
+    // A column of fixed width is padded.
+    if text.trim_end() == value.trim_end() || json == value {
+        return Some(true);
+    }
+    let moment =
+        |it: &str| Moment::of(it).or_else(|| Some(Value::Text(it.as_bytes()).time()?.into()));
+    let number = |it: &str| match Value::Text(it.as_bytes()).truth() {
+        Some(truth) => Some(BigDecimal::from(u8::from(truth))),
+        None => it.trim().parse().ok(),
+    };
+    let is_text = json.starts_with('"');
+    match (moment(time.unwrap_or(text)), moment(value)) {
+        (Some(cell), Some(value)) => Some(cell == value),
+        _ if !is_text && value.eq_ignore_ascii_case("null") => Some(false),
+        _ if !is_text => Some(number(text)? == number(value)?),
+        (Some(_), None) => value.eq_ignore_ascii_case("null").then_some(false),
+        _ => {
+            let is_alike = text.trim().to_lowercase() == value.trim().to_lowercase()
+                || number(text).is_some_and(|it| number(value) == Some(it));
+            (!is_alike).then_some(false)
+        }
+    }
 }
 
 /// Tables write "never" as any time that is far off. In no unit is the number for such a time that of a recent one.

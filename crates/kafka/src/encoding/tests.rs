@@ -475,6 +475,7 @@ fn a_keyed_row_that_is_null_marked_or_unreadable_takes_back_its_old_link() {
         (r#""to":2,"archived":true"#, Some("archived"), false, ""),
         (r#""to":2,"state":"open""#, Some("state=shut"), true, ""),
         (r#""to":2,"state":"shut""#, Some("state=shut"), false, ""),
+        (r#""to":2,"state":"deleted""#, Some("state=delted"), false, "--ignore state"),
         (r#""to":null"#, None, false, ""),
         (r#""to":2"#, Some("deleted_at"), false, "no `deleted_at`"),
         (r#""to":2,"deleted_at":5"#, None, false, "--soft-deletes"),

@@ -35,6 +35,10 @@ pub enum Doubt {
     )]
     PassedEmptySnapshot,
     #[error(
+        "the snapshot that ends here is to remove the rows that it lacks, but no notification of Debezium's shows that all its rows have reached the topic (none are missing if a transform leaves some out, or if Debezium is too old to count them)"
+    )]
+    ShortSnapshot,
+    #[error(
         "this truncation reached Kafka after later changes, and the rows before it cannot be told from theirs"
     )]
     PassedTruncation,

@@ -25,6 +25,9 @@ struct Run {
     hides_rows: bool,
     /// Known once its snapshot's last row has come.
     floor: Option<Position>,
+    /// How many have come. Format 6 kept no count.
+    #[serde(default)]
+    rows: u64,
 }
 
 impl Snapshots {
@@ -44,6 +47,7 @@ impl Snapshots {
             has_first: false,
             hides_rows: has_passed,
             floor: None,
+            rows: 0,
         };
         if let Some(forgotten) = remember(&mut self.0, run).filter(|it| it.floor.is_none()) {
             self.open(forgotten.table).for_each(|it| it.hides_rows = true);
@@ -54,6 +58,7 @@ impl Snapshots {
     pub fn floor_after(&mut self, row: Reading) -> Option<Position> {
         let own = self.0.iter_mut().find(|it| it.has(row))?;
         own.has_first |= row.is_first;
+        own.rows += 1;
         if !row.is_last || own.floor.is_some() {
             return own.floor.filter(|_| row.is_last);
         }
@@ -71,6 +76,12 @@ impl Snapshots {
             runs.map(|it| if it.hides_rows { Position::default() } else { it.position }).min();
         self.open(row.table).for_each(|it| it.floor = floor);
         floor
+    }
+
+    /// How many rows have come of the snapshot that has this `floor`, unless its first run is forgotten.
+    pub fn rows_above(&self, floor: Position) -> Option<u64> {
+        let runs = || self.0.iter().filter(|it| it.floor == Some(floor) && it.position >= floor);
+        runs().any(|it| it.position == floor).then(|| runs().map(|it| it.rows).sum())
     }
 
     /// Where the latest stands, if it may have seen a change that committed at this `time`.

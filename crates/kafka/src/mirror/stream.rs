@@ -190,6 +190,18 @@ impl Stream {
         self.lanes.get(partition).is_some_and(|it| it.2 > time)
     }
 
+    /// Whether each partition that has had a row has got past this time, except for this `one`.
+    pub fn has_all_read_past(&self, one: usize, time: i64) -> bool {
+        let is_past =
+            |Lane(_, position, read_at): &Lane| *position == Position(0) || *read_at > time;
+        self.lanes.iter().enumerate().all(|(partition, it)| partition == one || is_past(it))
+    }
+
+    /// How many rows have come of the snapshot that has this `floor`, if that is known.
+    pub fn rows_above(&self, floor: Position) -> Option<u64> {
+        self.snapshots.rows_above(floor)
+    }
+
     fn of_snapshot(&mut self, row: Reading, read_at: i64) -> Position {
         if let Some(position) = self.snapshots.position_of(row) {
             return position;

@@ -34,10 +34,12 @@ pub struct Table {
     /// The last from each log, and the floor of the very last.
     truncations: Vec<Point>,
     truncated: Position,
-    /// The last snapshot's id, and the partition of its last row, and when Debezium read that.
-    ended: Option<(u64, usize, i64)>,
+    /// The last snapshot's id, and the partition of its last row, when Debezium read that, and its offset.
+    ended: Option<(u64, usize, i64, i64)>,
     /// That snapshot's floor, until every partition has had its rows.
     waiting: Option<Position>,
+    /// Whether those rows are known to have come.
+    is_whole: bool,
     #[serde(skip_serializing_if = "Option::is_none")]
     lone: Option<LoneRow>,
     pub readings: Readings,
@@ -51,6 +53,20 @@ struct LoneRow {
     key: Key,
     partition: usize,
     offset: i64,
+}
+
+/// A snapshot whose last row has come, though others may be on their way to other partitions.
+pub struct Ending {
+    /// Of its last row.
+    pub found: Found,
+    /// When Debezium read that, in milliseconds.
+    pub read_at: i64,
+    /// The hash of its table's name.
+    pub table: u64,
+    /// How many have come, if that is known.
+    pub rows: Option<u64>,
+    /// Whether each other partition that has had a row has since had a later change.
+    pub is_passed: bool,
 }
 
 /// Where a table's rows get their versions, and where they go.
@@ -134,12 +150,13 @@ impl Table {
         }
         match out.stream.end_of(row, change.read_at_ns) {
             Some(Ok(floor)) => {
-                self.ended = Some((row.id, found.partition, change.read_at_ns));
+                let ended = (row.id, partition, change.read_at_ns, offset);
+                // If no row can lie below it, there is nothing to wait for.
+                (self.ended, self.is_whole) = (Some(ended), floor <= lowest);
                 self.waiting = self.waiting.max(Some(floor));
                 self.readings.note_floor(change.read_at);
                 self.keys.retain(|it| change.key.form.as_ref().is_none_or(|now| it.admits(now)));
-                // If no row can lie below it, there is nothing to wait for.
-                self.release(floor <= lowest, 0..usize::MAX, out)?;
+                self.release(self.is_whole, 0..usize::MAX, out)?;
             }
             Some(Err(doubt)) => out.keyed.doubts.push((found, doubt)),
             None => {}
@@ -152,6 +169,21 @@ impl Table {
         self.waiting.into_iter().chain(self.lone.map(|it| it.position)).map(Position::version)
     }
 
+    /// Asks whether the snapshot that waits `is_whole`, unless that is known.
+    pub fn ask_whole(&mut self, stream: &Stream, is_whole: &mut impl FnMut(Ending) -> bool) {
+        let Some((floor, (_, partition, read_at, offset))) = self.waiting.zip(self.ended) else {
+            return;
+        };
+        self.is_whole = self.is_whole
+            || is_whole(Ending {
+                found: Found { partition, offset, time: 0 },
+                read_at: read_at / 1_000_000,
+                table: self.names.last().copied().unwrap_or_default(),
+                rows: stream.rows_above(floor),
+                is_passed: stream.has_all_read_past(partition, read_at),
+            });
+    }
+
     /// Ends the waits that are `due`, or that all the `partitions` have got past.
     pub fn end_waits(&mut self, due: &[u128], partitions: usize, out: &mut Outlet) -> Result<()> {
         let is_due = |it: Position| due.contains(&it.version());
@@ -162,14 +194,15 @@ impl Table {
         self.release(self.waiting.is_some_and(is_due), 0..partitions, out)
     }
 
-    /// Sends the floor that waits, if it `is_due`, or if all the `partitions` have got past its snapshot.
+    /// Sends the floor of a whole snapshot, if it `is_due`, or if all the `partitions` have got past its snapshot.
     fn release(
         &mut self,
         is_due: bool,
         mut partitions: std::ops::Range<usize>,
         out: &mut Outlet,
     ) -> Result<()> {
-        let Some((floor, (_, own, read_at))) = self.waiting.zip(self.ended) else { return Ok(()) };
+        let waiting = self.waiting.filter(|_| self.is_whole);
+        let Some((floor, (_, own, read_at, _))) = waiting.zip(self.ended) else { return Ok(()) };
         if is_due || partitions.all(|it| it == own || out.stream.has_read_past(it, read_at)) {
             self.waiting = None;
             self.is_inherited &= floor == Position(0);
@@ -225,6 +258,7 @@ impl Table {
     fn remove_below(&mut self, floor: Position, out: &mut Outlet) -> Result<()> {
         self.truncated = self.truncated.max(floor);
         self.lone.take_if(|it| it.position <= floor);
+        self.waiting.take_if(|it| *it <= floor);
         self.write_floor(floor, out)
     }
 
@@ -252,7 +286,7 @@ impl Table {
 
     fn meet_snapshot(&mut self, row: Reading, read_at: i64, stream: &mut Stream) {
         // A blocking snapshot is named by the place at which the stream paused, and so may the next one be.
-        if self.ended.is_some_and(|(id, _, then)| id == row.id && then < read_at) {
+        if self.ended.is_some_and(|(id, _, then, _)| id == row.id && then < read_at) {
             stream.forget_snapshot(row);
         }
         if stream.is_put_back(row, read_at) {

@@ -9,7 +9,7 @@ use super::emptying::EmptyTable;
 use super::keyed::{Keyed, NO_PAIR, in_order};
 use super::position::Position;
 use super::stream::Stream;
-use super::table::{Outlet, Table};
+use super::table::{Ending, Outlet, Table};
 use crate::encoding::{Change, Does, TableName};
 use crate::mapping::Hints;
 use crate::record::Found;
@@ -53,6 +53,14 @@ impl Tables {
 
     pub fn waiting(&self) -> Vec<u128> {
         self.tables.iter().flat_map(Table::waiting).collect()
+    }
+
+    pub fn ask_whole(&mut self, mut is_whole: impl FnMut(Ending) -> bool) {
+        for table in &mut self.tables {
+            if let Some((_, stream)) = self.streams.iter().find(|it| Some(it.0) == table.writer) {
+                table.ask_whole(stream, &mut is_whole);
+            }
+        }
     }
 
     pub fn follow(&mut self, changes: &[(Found, Change)], setting: Setting) -> Result<Keyed> {

@@ -17,7 +17,7 @@ impl Moment {
     }
 
     /// Reads a time as SQL does: a date, and perhaps a time of day, its seconds and a zone. With no zone it is in UTC.
-    pub(crate) fn of(text: &str) -> Option<Self> {
+    pub fn of(text: &str) -> Option<Self> {
         // Most cells are in full, and need no copy.
         let is_full = text.as_bytes().get(16) == Some(&b':') && text.as_bytes()[4] == b'-';
         is_full

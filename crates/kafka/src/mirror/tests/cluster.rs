@@ -65,6 +65,7 @@ impl Cluster {
         is_quiet: bool,
     ) -> Result<()> {
         let mut mirror = self.mirror.clone();
+        mirror.ask_whole(|_| true);
         let keyed = mirror.follow(
             changes,
             Setting {

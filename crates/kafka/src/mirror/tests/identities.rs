@@ -170,6 +170,28 @@ fn a_mark_of_deletion_is_read_by_its_type_and_a_far_time_is_never_guessed() {
     );
     assert_eq!(linked("valid_to!=null", None, Value::Null), Some(true));
     assert_eq!(linked("valid_to!=null", None, then.into()), Some(false));
+
+    for (mark, kind, value, is_linked) in [
+        ("=true", None, json!(1), Some(false)),
+        ("=true", None, json!(0), Some(true)),
+        ("=1", None, json!(true), Some(false)),
+        ("=t", None, json!(null), Some(true)),
+        ("!=NULL", None, json!(null), Some(true)),
+        ("!=9999-12-31", Some("Date"), json!(2_932_896), Some(true)),
+        ("!=9999-12-31", Some("Date"), json!(20_000), Some(false)),
+        ("!=9999-12-31 00:00:00", Some("MicroTimestamp"), json!(never), Some(true)),
+        ("!=9999-12-31", None, json!(2_932_896), None),
+        ("!=never", Some("Date"), json!(2_932_896), None),
+        ("=gone", None, json!("gone    "), Some(false)),
+        ("=gone", None, json!("GONE"), None),
+        ("=gone", None, json!(1), None),
+    ] {
+        assert_eq!(
+            linked(&format!("valid_to{mark}"), kind, value.clone()),
+            is_linked,
+            "{mark} {value}"
+        );
+    }
 }
 
 #[test]
