@@ -10,9 +10,11 @@ from backup_sites import result_of
 from broker import Topic
 from cluster import PROGRAM
 from connector import Tally, refusal, why_it_stops
+from registry import Registry, record
 from test_kafka_keyed import SET_UP, Sites, after_a_snapshot, after_writing, event, link, linked
 
 CLASS = "io.debezium.connector.mysql.MySqlConnector"
+KEY_TYPES = {1: "int", 2: ["null", "long"]}
 OF_CONNECT = {
     "connector.class": CLASS,
     "skipped.operations": "none",
@@ -52,6 +54,29 @@ def test_no_event_is_applied_until_debeziums_settings_have_been_seen(
         tally.reaches(place)
         file.write_text(text.replace("none", "t"))
         assert "skipped.operations=none" in why_it_stops(connector)
+
+
+def test_a_transform_that_copies_rows_must_keep_their_nulls_too(sites: Sites, topic: Topic, tmp_path: Path) -> None:
+    config = OF_CONNECT | {"transforms": "route, flat", "transforms.route.type": "a.RegexRouter"}
+    config["transforms.flat.type"] = "io.debezium.transforms.ExtractNewRecordState"
+    (file := tmp_path / "shop.json").write_text(json.dumps(config))
+    topic.assurances += [SET_UP, "--debezium-settings", str(file)]
+    topic.write([event("c", 1, 1, link(1))], partition=0)
+    assert "needs transforms.flat.replace.null.with.default=false" in refusal(topic, site := sites(nodes=1))
+    file.write_text(json.dumps(config | {"transforms.flat.replace.null.with.default": "false"}))
+    topic.connect(site)
+    Tally(site).reaches(1)
+
+
+def test_it_stops_at_an_avro_key_that_becomes_optional(sites: Sites, topic: Topic) -> None:
+    schemas = {f"/schemas/ids/{at}": {"schema": json.dumps(record("Key", id=it))} for at, it in KEY_TYPES.items()}
+    tally, flags = Tally(site := sites(nodes=1)), [SET_UP, "--schema-registry", Registry(schemas).url]
+    topic.connect(site, *flags)
+    # The key 1 has one byte, and then two.
+    after_writing(topic, tally, (event("c", 1, 1, link(1))[0], b"\0\0\0\0\1\2"))
+    topic.disconnect()
+    topic.write([(event("d", 2, 1)[0], b"\0\0\0\0\2\2\2")], partition=0)
+    assert "give --new-key id:avro-null-or-number," in refusal(topic, site, *flags)
 
 
 def of_transaction(key: int, to: int, pos: int) -> tuple[bytes, bytes]:

@@ -167,7 +167,12 @@ def test_a_snapshot_that_cannot_remove_what_it_lacks_stops_the_connector(sites: 
     assert "--set-aside-before 0:1, which applies its rows, and take another" in refusal(topic, site, SET_UP)
     topic.connect(site, SET_UP, "--set-aside-before", "0:1")
     tally.reaches(3)
-    assert after_a_snapshot(topic, tally, read_at(7, event("r", 7, 1, link(1), snapshot="last"))) == {1: 1}
+    topic.write([read_at(7, event("r", 7, 1, link(1), snapshot="last"))], partition=0)
+    tally.reaches(4)
+    # Nothing has counted its rows, so the other partition must get past it.
+    topic.write([read_at(8, event("c", 8, 4, link(4)))], partition=1)
+    tally.reaches(6)
+    assert linked(site) == {1: 1, 4: 1}
 
 
 def test_a_producer_may_write_keyed_rows_itself(sites: Sites, topic: Topic) -> None:

@@ -217,7 +217,7 @@ def test_with_manual_epochs_resent_rows_have_the_order_of_the_epochs_that_they_j
 ) -> None:
     [first] = (old := sites(nodes=1)).pass_epochs(1)
     old.back_up(folder.as_uri())
-    client = sites(nodes=1, empty=True).restore(folder.as_uri(), first).client()
+    client = sites(nodes=1, empty=True).restore(folder.as_uri(), first).trust_order().client()
     client.send([(7, True)], input="flags", batch_id=("desk", 0))
     if closes_between:
         client.close(1)

@@ -56,13 +56,16 @@ it. To leave those out would take proof that the snapshot has them. A commit's t
 for a replica is logged and not yet visible. So they go
 [into one batch](bugs/rows-went-back-after-a-blocking-snapshot.md), if they fit.
 
-In three cases, one topic needs two results. These were argued, and nothing was built.
+Three cases were thought to have one topic that needs two results. Two have since been mended with more than the topic:
+[a snapshot of under two rows](bugs/a-snapshot-of-under-two-rows-removed-none.md), and
+[a repeat under one GTID](bugs/a-repeat-under-one-gtid-showed-old-rows.md).
 
-| The topic | One history | The other | Why no stop |
-|---|---|---|---|
-| An insert, and then a snapshot without that row | Its commit still waits for a standby, so the row must stay. | It was deleted unseen, which is what snapshots are taken for. | Every repair would stop. To spare the rows of the last seconds would keep deleted ones, and a commit can wait for hours. No event says what a snapshot could see. |
-| A snapshot's first row, and then changes | The table has that one row. | Debezium crashed in a blocking snapshot, and a floor would remove the whole table. | It would stop at each snapshot of a table with one row, and an empty table leaves no record at all. Debezium's notifications would tell, but are off by default. |
-| Under one GTID, a pause, and then an earlier row at a later offset | Another server repeats the transaction from its middle. | The transaction sets that row again. | Any pause of a second in a large transaction would stop. `total_order` would tell, but Debezium's transaction metadata is off by default. |
+The third is an insert, and then a snapshot without that row. If its commit still waits for a standby, the row must
+stay. If it was deleted unseen, which is what snapshots are taken for, it must go.
+`experiments/debezium-two-histories.py` runs both on PostgreSQL 15 and Debezium 3.7.1, with notifications, transaction
+metadata and `xmin` turned on. The settings, the records and the notifications are the same but for their places and
+times, and the tables differ. A stop there would stop every repair, and to spare the rows of the last seconds would keep
+deleted ones, while a commit can wait for hours.
 
 ## What the real thing showed
 

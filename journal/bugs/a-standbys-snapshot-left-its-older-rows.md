@@ -1,6 +1,6 @@
 # A snapshot of a PostgreSQL standby left its older rows
 
-**Fixed.**
+**Partly fixed.**
 
 **How it showed.** An independent test of the connector showed it on MySQL, and reading found the same for PostgreSQL.
 It was then run on PostgreSQL 17 with Debezium 3.7.1. Debezium was moved to a standby that lacked three transactions,
@@ -14,12 +14,14 @@ they must stay out.
 the marks, and every change after it counts. Debezium's query gives 0 there, and the first fix looked for that. Only the
 real run showed the null.
 
-**What is beyond the connector.** If the standby has received the changes and not yet applied them, Debezium takes the
+**Second fix.** If the standby has received the changes and not yet applied them, Debezium takes the
 received place for the snapshot's, and never writes those changes again. The same run with replay paused showed that.
-Each key's last event is then the old row, just as if the table had been changed back unseen. A blocking snapshot has
-the stream's last `txId`, and so does not show a standby.
+Each key's last event is then the old row, just as if the table had been changed back unseen. So the connector now stops
+at any snapshot that shows a standby, and goes on with `--set-aside-before`.
+
+**What is left.** A blocking snapshot has the stream's last `txId`, and so does not show a standby.
 
 **Cost.** Repeats that follow a standby's snapshot are applied,
 [in one batch](rows-went-back-after-a-blocking-snapshot.md) if they fit.
 
-**Test.** `test_the_changes_that_follow_a_snapshot_of_a_standby_replace_its_older_rows`.
+**Test.** `test_a_snapshot_of_a_standby_needs_a_word_and_later_changes_replace_its_older_rows`.

@@ -8,10 +8,13 @@ sender.
 
 **Cause.** It leaves out the rows that a later unlink clears, so a batch had other rows under the same id.
 
-**Fix.** At such a conflict it asks whether the whole batch was applied, without applying it. If so, the rest begins in
-a later epoch, so that its unlinks clear those rows. So does the rest of any log with unlinks that is resumed.
+**Fix.** At such a conflict it asks whether the whole batch was applied, without applying it.
 
-**Cost.** A resumed log may take one more epoch. The batches that 0.6 sent keep its faults of order,
-as `test_known_bug_the_part_of_a_log_that_release_0_6_sent_stays_out_of_order` shows.
+The batches that 0.6 had sent then still kept its faults of order. An unlink clears a pair whatever it holds. So once
+all the files are saved, each unlinked pair is sent once more, from its last unlink on, in a later epoch. That replaced
+a rule by which every resumed log went on in a later epoch.
 
-**Test.** `test_a_log_that_release_0_6_began_is_finished_and_its_unlinks_hold`.
+**Cost.** Such a load reads its files a third time, and takes one more epoch.
+
+**Tests.** `test_the_part_of_a_log_that_release_0_6_sent_is_put_in_order` and
+`test_a_log_that_release_0_6_began_is_finished_and_its_unlinks_hold`.

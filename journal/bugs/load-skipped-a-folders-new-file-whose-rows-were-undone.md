@@ -18,7 +18,9 @@ renamed folder was refused for good. It added up files in the command's order, t
 another. And a later sighting hid a pair, though that takes nothing back. Each has a test in `test_load_again.py`.
 
 **Cost.** If a folder is copied or written anew, and a sampled link of its old files has gone since, `load` fails until
-it is given `--skip-loaded`. Files that release 0.6 loaded have no such hash, and are checked as before.
+it is given `--skip-loaded`. Files that release 0.6 loaded have no such hash, and at first were not checked. Now they
+are, until one command has passed or was given that option, which records their hashes.
 
-**Tests.** `test_a_folders_new_file_does_not_pass_for_an_old_one_whose_link_has_gone`, and for the ordinary case
+**Tests.** `test_a_folders_file_that_release_0_6_loaded_is_checked_until_a_command_has_passed`,
+`test_a_folders_new_file_does_not_pass_for_an_old_one_whose_link_has_gone`, and for the ordinary case
 `test_a_copy_of_a_growing_folder_is_taken_though_its_later_files_take_links_back`.

@@ -1,13 +1,7 @@
 # Resending undid unlinks and cleared flags
 
-**Partly fixed.** A salvaged cluster keeps the order of the batches that it lists as missing. No cluster can do so for
-batches that it never heard of, as after a restore. A flag and its clearing that are resent into one epoch are the very
-requests of a producer that first sent them into one, so any check would refuse that producer too.
-
-A second reader weighed having a restored cluster take only batches that name their old epoch. It cannot check those
-names, nor know that an epoch is whole, so it would only move the producers' word into a parameter, and refuse all new
-input meanwhile. An unlink and then a link, sent to one backup, are the right resending of one history and the wrong
-resending of another. `test_known_bug_a_restored_cluster_takes_batches_that_are_resent_in_another_order` shows it.
+**Fixed.** A salvaged cluster keeps the order of the batches that it lists as missing. For those that a cluster never
+heard of, see [the check of their order](a-restored-cluster-took-any-order.md).
 
 On a timer, resending in the old order is now enough, since [a later row wins](../order-of-rows.md).
 

@@ -12,12 +12,27 @@ use crate::broker::properties_in;
 use crate::registry::trusted;
 use crate::timings::{CHECK_SETTINGS_EVERY, FIRST_SILENCE};
 
-/// It has the database's password, so no value of it is ever printed.
+/// It has the database's password, so no value of it is ever printed, but a transform's name.
 type Config = BTreeMap<String, String>;
 
-/// What Debezium Server's file calls the settings of a connector, and of its converter.
-const OF_SERVER: [(&str, &str); 2] =
-    [("debezium.source.", ""), ("debezium.format.value", "value.converter")];
+/// What Debezium Server's file calls the settings of a connector, of its converter and of its transforms.
+const OF_SERVER: [(&str, &str); 3] = [
+    ("debezium.source.", ""),
+    ("debezium.format.value", "value.converter"),
+    ("debezium.transforms", "transforms"),
+];
+/// The transforms that copy a row, and by default put its columns' defaults in place of its nulls.
+const FILLING_IN: [&str; 9] = [
+    "ExtractNewRecordState",
+    "Cast$Value",
+    "ExtractField$Value",
+    "HeaderFrom$Value",
+    "InsertField$Value",
+    "MaskField$Value",
+    "ReplaceField$Value",
+    "SetSchemaMetadata$Value",
+    "TimestampConverter$Value",
+];
 
 // One for each of Debezium's connectors that writes to the topic.
 #[derive(clap::Args)]
@@ -155,10 +170,18 @@ fn judge(config: &Config, is_keyed: bool) -> Result<Option<String>> {
     let has_sink = get("notification.enabled.channels")
         .is_some_and(|it| it.split(',').any(|it| it.trim() == "sink"));
     let notified_in = config.get("notification.sink.topic.name").filter(|_| has_sink && is_keyed);
+    let transforms = config.get("transforms").into_iter().flat_map(|it| it.split(','));
+    let mut of_nulls = transforms.map(str::trim).filter_map(|name| {
+        let class = config.get(&format!("transforms.{name}.type"))?.trim().rsplit('.').next()?;
+        FILLING_IN.contains(&class).then(|| format!("transforms.{name}.replace.null.with.default"))
+    });
+    let filling = of_nulls.find(|it| get(it).as_deref() != Some("false")).map(|it| it + "=false");
     let wanted = if !skipped.split(',').all(is_harmless) {
         "skipped.operations=none"
     } else if !keeps_nulls || get("value.converter").is_none() {
         "its own value.converter, with value.converter.replace.null.with.default=false, or for Avro value.converter.ignore.default.for.nullables=true"
+    } else if let Some(setting) = &filling {
+        setting
     } else if !is_keyed && get("snapshot.max.threads").is_some_and(|it| it != "1") {
         "snapshot.max.threads=1"
     } else {

@@ -37,6 +37,8 @@ pub struct Types {
     defaults: Vec<(String, String, bool)>,
     /// The names of the fields whose bytes are written in Base64.
     binary: Vec<String>,
+    /// The name of each field that is an Avro union, and the place of null in that.
+    unions: Vec<(String, usize)>,
     /// Whether it is the row of a Debezium event, without the event.
     pub is_flattened: bool,
     /// Whether there is a schema, and it lists fields.
@@ -99,6 +101,10 @@ impl Types {
                 Value::String(text) => self.defaults.push((name.into(), text.clone(), is_optional)),
                 other => self.defaults.push((name.into(), other.to_string(), is_optional)),
             }
+            if let Some(kinds) = field["type"].as_array() {
+                self.unions
+                    .push((name.into(), kinds.iter().take_while(|it| *it != "null").count()));
+            }
             if field["type"] == "bytes" && field["field"].is_string() {
                 self.binary.push(name.into());
             }
@@ -128,6 +134,11 @@ impl Types {
     pub fn time_named(&self, name: &str, value: &str) -> Option<String> {
         let kind = self.logical(name)?;
         Some(TIMES.iter().find(|it| it.0 == kind)?.2.time(value.parse().ok()?))
+    }
+
+    /// What Avro writes before a field's value depends on this.
+    pub fn place_of_null(&self, name: &str) -> Option<usize> {
+        self.unions.iter().find(|it| it.0 == name).map(|it| it.1)
     }
 
     pub fn is_binary(&self, name: &str) -> bool {

@@ -131,10 +131,17 @@ impl KeyReader {
             let kind = match logical.and_then(|it| it.rsplit('.').next()) {
                 _ if is_struct => "struct",
                 Some(logical) => logical,
+                None if types.is_binary(name) => "bytes",
                 None => kind_of(json),
             };
+            let (before, after) = match types.place_of_null(name) {
+                _ if kind == UNKNOWN => ("", ""),
+                None => (encoding, ""),
+                Some(0) => ("avro-null-or-", ""),
+                Some(_) => (encoding, "-or-null"),
+            };
             form.0.extend([comma, name]);
-            form.1.extend([comma, if kind == UNKNOWN { "" } else { encoding }, kind]);
+            form.1.extend([comma, before, kind, after]);
         }
         let form = (!fields.is_empty()).then_some(form);
         let may_be_time =

@@ -4,7 +4,9 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::encoding::{Change, Origin};
 use crate::record::Found;
+use crate::timings::SNAPSHOT_TIME_LAGS_BY;
 
 /// A snapshot that found no row.
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -49,9 +51,14 @@ impl Readings {
         }
     }
 
-    pub fn note_row(&mut self, found: Found, read_at: i64) {
-        self.first = Some(self.first.unwrap_or(read_at).min(read_at));
-        self.last = self.last.max(Some((read_at, found.partition, found.offset)));
+    pub fn note_row(&mut self, found: Found, Change { origin, read_at, .. }: &Change) {
+        self.first = Some(self.first.unwrap_or(*read_at).min(*read_at));
+        // Debezium's clock may have stepped back, which the database's then shows.
+        let committed = match origin {
+            Origin::Log(it) => it.time.saturating_sub(SNAPSHOT_TIME_LAGS_BY.as_millis() as i64),
+            _ => i64::MIN,
+        };
+        self.last = self.last.max(Some((committed.max(*read_at), found.partition, found.offset)));
     }
 
     /// A truncation or a snapshot that was read at this time has removed all earlier rows.

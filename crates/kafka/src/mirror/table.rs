@@ -133,7 +133,7 @@ impl Table {
         out.keyed.overtaken.note(found, out.stream.overtaking_snapshot(change));
         let lowest = self.lowest.into_iter().fold(Position::of(version), Position::min);
         self.lowest = Some(lowest);
-        self.readings.note_row(found, change.read_at);
+        self.readings.note_row(found, change);
         if self.is_inherited && change.key.true_key.is_some_and(|it| it != *key) {
             out.keyed.write((out.source, self.suffix), (key, version, "delete"), NO_PAIR)?;
         }

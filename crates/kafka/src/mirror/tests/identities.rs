@@ -78,7 +78,9 @@ fn a_key_of_another_type_or_encoding_stops_the_connector() {
             json!({"field": "id", "type": "int64", "name": format!("io.debezium.time.{name}")});
         json!({"schema": {"fields": [field]}, "payload": {"id": 1}}).to_string()
     };
+    let bytes = json!({"schema": {"fields": [{"field": "id", "type": "bytes"}]}, "payload": {"id": "YQ=="}});
     for (old, new, word) in [
+        (r#"{"id":"a"}"#, &*bytes.to_string(), "id:bytes"),
         (r#"{"id":1}"#, r#"{"id":"1"}"#, "id:text"),
         (r#"{"id":1}"#, "Struct{id=1}", "id:struct"),
         (&typed("Timestamp"), &typed("MicroTimestamp"), "id:MicroTimestamp"),

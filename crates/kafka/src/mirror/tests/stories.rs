@@ -402,6 +402,21 @@ fn the_snapshot_of_an_empty_table_removes_only_its_earlier_rows_and_only_once() 
 }
 
 #[test]
+fn an_empty_snapshot_removes_no_later_row_though_debeziums_clock_has_stepped_back() {
+    let mut cluster = Cluster::new();
+    insert_at(&mut cluster, 10);
+    let source =
+        json!({"name": "shop", "schema": "public", "table": "links", "lsn": 20, "ts_ms": 9000});
+    cluster.take(0, 20, &event("c", 20, &source, 20));
+    cluster.empty_tables.push(empty_at("links", 5000, true));
+    cluster.wait();
+    assert_eq!(
+        (cluster.accounts(), cluster.doubts),
+        (vec![10, 20], vec![Doubt::PassedEmptySnapshot])
+    );
+}
+
+#[test]
 fn the_rows_of_format_6_outlast_the_empty_snapshots_from_before_its_upgrade() {
     let mut cluster = Cluster::of_format_6();
     insert_at(&mut cluster, 10);
