@@ -134,5 +134,7 @@ def test_known_bug_a_move_changes_the_digest_of_an_id_that_has_collided(tmp_path
         assert [set(it) for it in new.rows()] == [{second, "b", 1}]
         # So two clusters with two digests have one export.
         assert new.run("export", "links", "--out", "again.csv").returncode == 0
-        assert len({frozenset(re.split("[,\n]", (tmp_path / it).read_text())) for it in ("links.csv", "again.csv")}) == 1
+        assert (
+            len({frozenset(re.split("[,\n]", (tmp_path / it).read_text())) for it in ("links.csv", "again.csv")}) == 1
+        )
         check(new.finish().digest == digest, right=True, known=False)

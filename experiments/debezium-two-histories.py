@@ -41,7 +41,9 @@ class Run:
             return sum(it["type"] == "COMPLETED" for it in self.read(self.notes))
 
         before, data = ended(), json.dumps({"data-collections": ["public.links"], "type": "blocking"})
-        self.database.sql(f"set synchronous_commit = local; insert into signals values ('1', 'execute-snapshot', '{data}')")
+        self.database.sql(
+            f"set synchronous_commit = local; insert into signals values ('1', 'execute-snapshot', '{data}')"
+        )
         eventually(lambda: ended() > before)
         time.sleep(2)
 

@@ -20,6 +20,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [hung-readers-hold-up-look-ups](hung-readers-hold-up-look-ups.md) | One node's hung reading threads hold up every look-up |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [lossy-node-won-an-election](lossy-node-won-an-election.md) | A lossy node won an election, and the recovery was late |
+| [mysql-changes-that-the-topic-does-not-show](mysql-changes-that-the-topic-does-not-show.md) | A rolled back XA transaction, and a key with two spellings, leave links |
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
 | [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
@@ -36,8 +37,9 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-conversion-outgrew-the-memory](a-conversion-outgrew-the-memory.md) | An upgrade that converts the graph outgrew the memory |
 | [a-false-leap-was-believed-for-having-lasted](a-false-leap-was-believed-for-having-lasted.md) | A false leap of the clocks was believed for having lasted |
 | [a-node-that-was-away-fetched-all-that-was-saved](a-node-that-was-away-fetched-all-that-was-saved.md) | A node that was away fetched all that was saved |
-| [a-repeat-under-one-gtid-showed-old-rows](a-repeat-under-one-gtid-showed-old-rows.md) | A repeat under one GTID showed old rows |
+| [a-restored-cluster-took-any-order](a-restored-cluster-took-any-order.md) | A restored cluster took resent batches in any order |
 | [a-slow-clock-in-a-bare-majority-stops-time](a-slow-clock-in-a-bare-majority-stops-time.md) | A slow clock in a bare majority stopped the closing times |
+| [a-standbys-snapshot-left-its-older-rows](a-standbys-snapshot-left-its-older-rows.md) | A snapshot of a PostgreSQL standby left its older rows |
 | [bare-majority-has-no-room-for-a-checkpoint](bare-majority-has-no-room-for-a-checkpoint.md) | A bare majority that has no room for a whole checkpoint takes no input |
 | [checkups-took-more-than-their-share](checkups-took-more-than-their-share.md) | Checkups took more than their share of a slow link |
 | [congestion-passes-for-a-lossy-node](congestion-passes-for-a-lossy-node.md) | Congestion passes for a lossy node |
@@ -57,7 +59,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-shard-takes-a-growing-tree](one-shard-takes-a-growing-tree.md) | One shard takes much of a growing tree |
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
 | [replicas-were-restarted-in-turn-to-save](replicas-were-restarted-in-turn-to-save.md) | Replicas were restarted in turn to save, and none ever did |
-| [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
 | [rows-went-back-after-a-blocking-snapshot](rows-went-back-after-a-blocking-snapshot.md) | Rows went back after a blocking snapshot |
@@ -81,6 +82,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-backup-was-built-on-a-damaged-file](a-backup-was-built-on-a-damaged-file.md) | A backup succeeded on top of a damaged file |
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
+| [a-connector-of-several-topics-was-advised-to-move](a-connector-of-several-topics-was-advised-to-move.md) | A connector of several topics was advised `--move-to-keys` |
 | [a-conversion-ran-twice](a-conversion-ran-twice.md) | A conversion ran twice if a node came late to an upgrade |
 | [a-copied-keyed-source-forgot-its-era](a-copied-keyed-source-forgot-its-era.md) | A copy of a keyed source took loads that did nothing |
 | [a-debug-build-misread-a-releases-text-ids](a-debug-build-misread-a-releases-text-ids.md) | A debug build would have misread a release's text ids |
@@ -95,6 +97,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-glob-of-keyed-folders-put-day-10-first](a-glob-of-keyed-folders-put-day-10-first.md) | A shell's list of keyed folders put `day=10` before `day=9` |
 | [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
+| [a-kept-start-at-skipped-a-snapshot](a-kept-start-at-skipped-a-snapshot.md) | A kept `--start-at` made a table's connector skip its snapshot |
 | [a-keyed-folder-put-day-10-before-day-9](a-keyed-folder-put-day-10-before-day-9.md) | A keyed folder put `day=10` before `day=9` |
 | [a-keyed-load-from-another-folder-stayed-loading](a-keyed-load-from-another-folder-stayed-loading.md) | A keyed load that was repeated from another folder left its mark |
 | [a-keyed-load-ignored-its-folders](a-keyed-load-ignored-its-folders.md) | A keyed load ignored a folder named `until` |
@@ -105,6 +108,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-leaders-own-uploads-depose-it](a-leaders-own-uploads-depose-it.md) | A leader's own uploads can depose it |
 | [a-leaders-racing-clock-stopped-all-commits](a-leaders-racing-clock-stopped-all-commits.md) | A leader's racing clock stopped all commits |
 | [a-long-list-of-ignored-accounts-was-refused](a-long-list-of-ignored-accounts-was-refused.md) | A list of 300 ignored accounts was refused for good |
+| [a-long-load-said-that-nothing-was-sent](a-long-load-said-that-nothing-was-sent.md) | A load that was refused after 2,000 files said that nothing was sent |
 | [a-long-recovery-left-survivors-idle](a-long-recovery-left-survivors-idle.md) | A long recovery left a third of the survivors idle |
 | [a-misspelt-field-of-json-events-lost-links](a-misspelt-field-of-json-events-lost-links.md) | A misspelt field of JSON events lost links |
 | [a-panic-in-the-forecast-ended-the-node](a-panic-in-the-forecast-ended-the-node.md) | A panic in a job's forecast ended the node |
@@ -119,6 +123,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-released-load-of-flags-was-applied-again](a-released-load-of-flags-was-applied-again.md) | A file of flags that the last release had loaded was applied again |
 | [a-renamed-copy-of-a-backup-lost-its-ancestor](a-renamed-copy-of-a-backup-lost-its-ancestor.md) | After a restore from a renamed copy, `load` did not find its place |
 | [a-repeat-of-flattened-events-showed-old-rows](a-repeat-of-flattened-events-showed-old-rows.md) | A repeat of flattened events showed old rows |
+| [a-repeat-under-one-gtid-showed-old-rows](a-repeat-under-one-gtid-showed-old-rows.md) | A repeat under one GTID showed old rows |
 | [a-repeated-replace-emptied-its-source](a-repeated-replace-emptied-its-source.md) | `send_keyed(replace=True)` emptied its source when it was called again |
 | [a-replaced-leader-passed-for-lost-records](a-replaced-leader-passed-for-lost-records.md) | A replaced Kafka leader passed for lost records |
 | [a-restore-by-time-stopped-at-a-leap](a-restore-by-time-stopped-at-a-leap.md) | A restore by time stopped at a leap that had been set back |
@@ -130,14 +135,17 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-row-number-hides-an-overlap](a-row-number-hides-an-overlap.md) | A row number hides the overlap of two exports |
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
 | [a-second-header-is-a-link](a-second-header-is-a-link.md) | With text ids, a second CSV header was loaded as a link |
+| [a-snapshot-of-under-two-rows-removed-none](a-snapshot-of-under-two-rows-removed-none.md) | A snapshot of a table with under two rows removed no row |
+| [a-snapshot-removed-rows-that-a-silent-broker-held-up](a-snapshot-removed-rows-that-a-silent-broker-held-up.md) | A snapshot removed the rows that a silent broker held up |
 | [a-snapshots-floor-removed-rows-that-it-had](a-snapshots-floor-removed-rows-that-it-had.md) | A snapshot removed rows that it had |
-| [a-standbys-snapshot-left-its-older-rows](a-standbys-snapshot-left-its-older-rows.md) | A snapshot of a PostgreSQL standby left its older rows |
 | [a-start-synced-its-files-one-by-one](a-start-synced-its-files-one-by-one.md) | A start synced its files one by one |
 | [a-stray-file-ended-the-archive](a-stray-file-ended-the-archive.md) | A stray file in the store passed for a later history |
 | [a-surplus-replica-waited-for-a-broken-one](a-surplus-replica-waited-for-a-broken-one.md) | A crash soon after `set-replicas 1` held up `remove-node` for five minutes |
 | [a-tables-last-row-could-not-be-read](a-tables-last-row-could-not-be-read.md) | The last row of a history's table could not be read |
 | [a-tight-disk-kept-text-ids-in-memory](a-tight-disk-kept-text-ids-in-memory.md) | On a tight disk, a restore kept all text ids in memory |
+| [a-transform-turned-nulls-into-defaults](a-transform-turned-nulls-into-defaults.md) | A transform turned nulls into defaults |
 | [a-trimmed-log-passed-for-damaged](a-trimmed-log-passed-for-damaged.md) | A log that had just been trimmed passed for damaged |
+| [a-widened-avro-key-left-deleted-links](a-widened-avro-key-left-deleted-links.md) | A key that became optional in Avro left deleted links |
 | [a-wiped-node-beside-full-disks-was-never-rebuilt](a-wiped-node-beside-full-disks-was-never-rebuilt.md) | A replaced disk on a full cluster was never rebuilt |
 | [a-wrapped-id-named-another-account-among-text-ids](a-wrapped-id-named-another-account-among-text-ids.md) | With text ids, a wrapped `BIGINT UNSIGNED` named another account |
 | [a-wrong-name-in-a-certificate-took-two-minutes](a-wrong-name-in-a-certificate-took-two-minutes.md) | A wrong name in a certificate took two minutes to be reported |
@@ -578,6 +586,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [replay-hangs-when-one-part-ends-early](replay-hangs-when-one-part-ends-early.md) | `replay --part` hung if one part's rows ended early |
 | [replay-loses-its-cuts-with-its-replica](replay-loses-its-cuts-with-its-replica.md) | A long replay stops saving if the replica that saves is retired |
 | [requests-time-out-on-slow-disks](requests-time-out-on-slow-disks.md) | Requests timed out on slow disks, once entries had to be final |
+| [resending-lost-the-order-of-rows](resending-lost-the-order-of-rows.md) | Resending undid unlinks and cleared flags |
 | [resize-and-checkpoint-stall-on-full-disks](resize-and-checkpoint-stall-on-full-disks.md) | A resize at a bare majority, on nearly full disks, holds up input |
 | [resize-drops-or-ignores-the-last-copy](resize-drops-or-ignores-the-last-copy.md) | A resize could not use the last copy of some data, and calling it off deleted that |
 | [resize-never-ends-beside-a-half-cut-off-node](resize-never-ends-beside-a-half-cut-off-node.md) | A resize never ended beside a node that reached only the leader |
@@ -665,6 +674,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [small-batches-fill-the-disks-with-the-log](small-batches-fill-the-disks-with-the-log.md) | Many small batches fill the disks with the log, for good |
 | [small-node-refuses-input-that-fits](small-node-refuses-input-that-fits.md) | A small node refuses input that would fit, with `429` for ever |
 | [snapshot-defences-were-off](snapshot-defences-were-off.md) | Two defences against a resumed machine were off |
+| [soft-deletes-compared-by-spelling](soft-deletes-compared-by-spelling.md) | `--soft-deletes` compared its value by spelling |
 | [soft-deletes-dropped-rows-that-are-valid-to-9999](soft-deletes-dropped-rows-that-are-valid-to-9999.md) | `--soft-deletes` dropped every row that is valid to 9999 |
 | [some-harnesses-let-a-panic-pass](some-harnesses-let-a-panic-pass.md) | Some harnesses let a panic pass |
 | [spare-takes-a-link-that-members-refuse](spare-takes-a-link-that-members-refuse.md) | A spare, or a node that is recovering, takes a link that the members refuse |

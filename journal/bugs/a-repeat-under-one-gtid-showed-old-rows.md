@@ -19,10 +19,10 @@ as many are left out, and the hash must then agree. To apply the same changes tw
 this is right even if the transaction did make them twice. From its middle, one server's offsets tell. Another server's
 stop the connector.
 
-**Third fix.** Whatever lay later in a file with the same number still counted as new, so an old row could show until the
-rest came. After a pause within a transaction, the connector now reads that transaction back from the partition. It stops
-if the change equals an earlier one, and the transaction has changed some row twice. Otherwise the change is new, or can
-show nothing old. Debezium's transaction metadata was not needed for this.
+**Third fix.** Whatever lay later in a file with the same number still counted as new, so an old row could show until
+the rest came. After a pause within a transaction, the connector now reads that transaction back from the partition. It
+stops if the change equals an earlier one, and the transaction has changed some row twice. Otherwise the change is new,
+or can show nothing old. Debezium's transaction metadata was not needed for this.
 
 **Cost.** A transaction that pauses for a second is read twice, and its hashes are held, at about 60 bytes a row.
 

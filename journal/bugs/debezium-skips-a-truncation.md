@@ -12,8 +12,8 @@ no Debezium event until `--debezium-set-up` says that Debezium has the settings 
 if a remembered key is inserted again.
 
 **Second fix.** A word alone left the default unsafe, so the connector now refuses to start unless it can read the
-settings. It asks `--kafka-connect`, or reads `--debezium-settings` where there is nothing to ask, at the start and every
-two seconds. Against a real Kafka Connect, on PostgreSQL and on MySQL, it refused the default, and a snapshot then
+settings. It asks `--kafka-connect`, or reads `--debezium-settings` where there is nothing to ask, at the start and
+every two seconds. Against a real Kafka Connect, on PostgreSQL and on MySQL, it refused the default, and a snapshot then
 removed the truncated rows.
 
 **What is left.** Settings that were wrong before the connector read them. Two inserts with a skipped truncation between
