@@ -167,7 +167,12 @@ def test_a_snapshot_that_cannot_remove_what_it_lacks_stops_the_connector(sites: 
     assert "--set-aside-before 0:1, which applies its rows, and take another" in refusal(topic, site, SET_UP)
     topic.connect(site, SET_UP, "--set-aside-before", "0:1")
     tally.reaches(3)
-    assert after_a_snapshot(topic, tally, read_at(7, event("r", 7, 1, link(1), snapshot="last"))) == {1: 1}
+    topic.write([read_at(7, event("r", 7, 1, link(1), snapshot="last"))], partition=0)
+    tally.reaches(4)
+    # Nothing has counted its rows, so the other partition must get past it.
+    topic.write([read_at(8, event("c", 8, 4, link(4)))], partition=1)
+    tally.reaches(6)
+    assert linked(site) == {1: 1, 4: 1}
 
 
 def test_a_producer_may_write_keyed_rows_itself(sites: Sites, topic: Topic) -> None:
@@ -207,6 +212,7 @@ def test_debeziums_settings_are_read_from_kafka_connect_at_the_start_and_later(s
     assert "replace.null.with.default=false" in refusal(topic, site, *flags)
     assert tally.count() == 0
     config["value.converter.replace.null.with.default"] = "false"
+    config |= {"notification.enabled.channels": "sink", "notification.sink.topic.name": "debezium-notifications"}
     connector = topic.connect(site, *flags, stderr=subprocess.PIPE, text=True)
     tally.reaches(1)
     config["skipped.operations"] = "t"
@@ -237,15 +243,21 @@ def test_a_connector_that_has_sent_signed_rows_goes_on_with_them_only_if_told(si
     assert "has no record of them" in said and "was ever applied" not in said
 
 
-def test_the_changes_that_follow_a_snapshot_of_a_standby_replace_its_older_rows(sites: Sites, topic: Topic) -> None:
+def test_a_snapshot_of_a_standby_needs_a_word_and_later_changes_replace_its_older_rows(
+    sites: Sites, topic: Topic
+) -> None:
     def read_at(at: int, keyed: tuple[bytes, bytes]) -> tuple[bytes, bytes]:
         return json.dumps(json.loads(keyed[0]) | {"ts_ms": at}).encode(), keyed[1]
 
     tally, update = Tally(site := sites(nodes=1)), event("u", 20, 1, link(2))
     topic.connect(site, SET_UP)
     after_writing(topic, tally, read_at(20, update))
+    topic.disconnect()
     older = event("r", 10, 1, link(1), snapshot="true", ts_ms=50, txId=None)
     topic.write([read_at(50, older), read_at(60, update), read_at(7000, event("c", 7000, 3, link(3)))], partition=0)
+    assert "read a PostgreSQL standby" in refusal(topic, site, SET_UP)
+    assert (tally.count(), set(linked(site))) == (1, {2})
+    topic.connect(site, SET_UP, "--set-aside-before", "0:2")
     eventually(lambda: tally.count() and 3 in linked(site))
     assert set(linked(site)) == {2, 3}
 

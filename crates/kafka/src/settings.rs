@@ -1,26 +1,60 @@
-//! Reads Debezium's settings from Kafka Connect, since a topic looks sound whatever they are.
+//! Reads Debezium's settings, from Kafka Connect or from its file, since a topic looks sound whatever they are.
 
 use std::collections::BTreeMap;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use reqwest::{Url, redirect};
+use serde_json::Value;
 use tokio::time::sleep;
 
+use crate::broker::properties_in;
 use crate::registry::trusted;
 use crate::timings::{CHECK_SETTINGS_EVERY, FIRST_SILENCE};
 
-/// It has the database's password, so no value of it is ever printed.
+/// It has the database's password, so no value of it is ever printed, but a transform's name.
 type Config = BTreeMap<String, String>;
+
+/// What Debezium Server's file calls the settings of a connector, of its converter and of its transforms.
+const OF_SERVER: [(&str, &str); 3] = [
+    ("debezium.source.", ""),
+    ("debezium.format.value", "value.converter"),
+    ("debezium.transforms", "transforms"),
+];
+/// The transforms that copy a row, and by default put its columns' defaults in place of its nulls.
+const FILLING_IN: [&str; 9] = [
+    "ExtractNewRecordState",
+    "Cast$Value",
+    "ExtractField$Value",
+    "HeaderFrom$Value",
+    "InsertField$Value",
+    "MaskField$Value",
+    "ReplaceField$Value",
+    "SetSchemaMetadata$Value",
+    "TimestampConverter$Value",
+];
+
+// One for each of Debezium's connectors that writes to the topic.
+#[derive(clap::Args)]
+pub struct Places {
+    /// Debezium's connector, such as `http://HOST:8083/connectors/NAME`. Stop whenever its settings are wrong
+    #[arg(long, value_name = "URL", value_parser = url_of, requires = "debezium_set_up")]
+    kafka_connect: Vec<Url>,
+    /// In place of that, the file that Debezium is set up from: properties, or JSON if its name ends in `.json`
+    #[arg(long, value_name = "FILE", requires = "debezium_set_up")]
+    debezium_settings: Vec<PathBuf>,
+}
 
 pub struct Settings<'a> {
     http: reqwest::Client,
-    /// One for each of Debezium's connectors that writes to the topic.
-    urls: &'a [Url],
+    places: &'a Places,
     is_keyed: bool,
+    /// The topics of Debezium's notifications, if the rows are keyed.
+    pub notified_in: Vec<String>,
 }
 
 /// The value of `--kafka-connect`, as the URL of that connector's settings.
-pub fn url_of(text: &str) -> Result<Url> {
+fn url_of(text: &str) -> Result<Url> {
     let url = Url::parse(&format!("{}/config", text.trim_end_matches('/'))).ok();
     url.filter(|it| it.scheme().starts_with("http") && it.password().is_none())
         .filter(|it| {
@@ -31,45 +65,94 @@ pub fn url_of(text: &str) -> Result<Url> {
 
 impl<'a> Settings<'a> {
     /// Fails unless they can be read, and are right.
-    pub async fn check(urls: &'a [Url], is_keyed: bool) -> Result<Self> {
+    pub async fn check(places: &'a Places, is_keyed: bool) -> Result<Self> {
+        let urls = &places.kafka_connect;
+        ensure!(
+            urls.len() + places.debezium_settings.len() > 0,
+            "Debezium's default settings keep a truncated table's links, and join strangers, so the connector must see them; give --kafka-connect http://HOST:8083/connectors/NAME, or if that cannot be asked, --debezium-settings with the file that Debezium is set up from (see docs/kafka.md)"
+        );
         let http =
             reqwest::Client::builder().timeout(FIRST_SILENCE).redirect(redirect::Policy::none());
         let has_tls = urls.iter().any(|it| it.scheme() == "https");
         let trusted = if has_tls { trusted(None)? } else { Vec::new() };
         let http =
             trusted.into_iter().fold(http, |http, it| http.add_root_certificate(it)).build()?;
-        let settings = Self { http, urls, is_keyed };
-        for url in urls {
-            judge(&settings.read(url).await?, is_keyed).with_context(|| url.to_string())?;
+        let mut settings = Self { http, places, is_keyed, notified_in: Vec::new() };
+        for (place, config) in settings.read_all().await {
+            let topic = judge(&config?, is_keyed).context(place)?;
+            settings.notified_in.extend(topic.filter(|it| !settings.notified_in.contains(it)));
         }
         Ok(settings)
     }
 
     /// Fails once they are wrong. While Kafka Connect is down, Debezium writes nothing.
     pub async fn watch(self) -> Result<()> {
-        while !self.urls.is_empty() {
+        loop {
             sleep(CHECK_SETTINGS_EVERY).await;
-            for url in self.urls {
-                match self.read(url).await {
-                    Ok(config) => judge(&config, self.is_keyed).with_context(|| url.to_string())?,
+            for (place, config) in self.read_all().await {
+                match config {
+                    Ok(config) => ensure!(
+                        (judge(&config, self.is_keyed).context(place)?)
+                            .is_none_or(|it| self.notified_in.contains(&it)),
+                        "Debezium's notification.sink.topic.name has changed; start this again"
+                    ),
                     Err(why) => eprintln!("warning: {why:#}"),
                 }
             }
         }
-        Ok(())
     }
 
-    async fn read(&self, url: &Url) -> Result<Config> {
+    /// Each with the name of its place.
+    async fn read_all(&self) -> Vec<(String, Result<Config>)> {
+        let mut all = Vec::new();
+        for url in &self.places.kafka_connect {
+            all.push((url.to_string(), self.ask(url).await));
+        }
+        for file in &self.places.debezium_settings {
+            let place = file.display().to_string();
+            let why = format!("cannot read Debezium's settings from {place}");
+            all.push((place, read_file(file).context(why)));
+        }
+        all
+    }
+
+    async fn ask(&self, url: &Url) -> Result<Config> {
         let reply =
             async { self.http.get(url.clone()).send().await?.error_for_status()?.bytes().await };
         let body = reply.await.context("cannot read Debezium's settings")?;
-        serde_json::from_slice(&body)
-            .ok()
-            .with_context(|| format!("{url} has no connector's settings"))
+        of_json(&body).with_context(|| format!("{url} has no connector's settings"))
     }
 }
 
-fn judge(config: &Config, is_keyed: bool) -> Result<()> {
+fn read_file(file: &Path) -> Result<Config> {
+    let text = std::fs::read(file)?;
+    let config = match file.extension().is_some_and(|it| it == "json") {
+        true => of_json(&text).context("it is not a JSON object")?,
+        false => of_properties(&text)?,
+    };
+    // An editor may have emptied it for a moment.
+    ensure!(config.contains_key("connector.class"), "it has no `connector.class`");
+    Ok(config)
+}
+
+/// As Kafka Connect gives or takes them, alone or under `config`.
+fn of_json(text: &[u8]) -> Option<Config> {
+    let whole: Value = serde_json::from_slice(text).ok()?;
+    let text_of = |it: &Value| it.as_str().map_or_else(|| it.to_string(), str::to_owned);
+    let fields = whole.get("config").unwrap_or(&whole).as_object()?;
+    Some(fields.iter().map(|(name, value)| (name.clone(), text_of(value))).collect())
+}
+
+fn of_properties(text: &[u8]) -> Result<Config> {
+    let renamed = |name: String| {
+        let own = |&(theirs, ours)| Some(format!("{ours}{}", name.strip_prefix(theirs)?));
+        OF_SERVER.iter().find_map(own).unwrap_or(name)
+    };
+    properties_in(text).map(|it| it.map(|(_, name, value)| (renamed(name), value))).collect()
+}
+
+/// Gives the topic of the notifications, if the rows need those.
+fn judge(config: &Config, is_keyed: bool) -> Result<Option<String>> {
     let get = |name: &str| config.get(name).map(|it| it.trim().to_lowercase());
     let class = get("connector.class").unwrap_or_default();
     ensure!(class.contains("debezium") || !class.contains('.'), "that connector is not Debezium's");
@@ -84,14 +167,29 @@ fn judge(config: &Config, is_keyed: bool) -> Result<()> {
     };
     let keeps_nulls = get("value.converter.replace.null.with.default").as_deref() == Some("false")
         || get("value.converter.ignore.default.for.nullables").as_deref() == Some("true");
+    let has_sink = get("notification.enabled.channels")
+        .is_some_and(|it| it.split(',').any(|it| it.trim() == "sink"));
+    let notified_in = config.get("notification.sink.topic.name").filter(|_| has_sink && is_keyed);
+    let transforms = config.get("transforms").into_iter().flat_map(|it| it.split(','));
+    let mut of_nulls = transforms.map(str::trim).filter_map(|name| {
+        let class = config.get(&format!("transforms.{name}.type"))?.trim().rsplit('.').next()?;
+        FILLING_IN.contains(&class).then(|| format!("transforms.{name}.replace.null.with.default"))
+    });
+    let filling = of_nulls.find(|it| get(it).as_deref() != Some("false")).map(|it| it + "=false");
     let wanted = if !skipped.split(',').all(is_harmless) {
         "skipped.operations=none"
     } else if !keeps_nulls || get("value.converter").is_none() {
         "its own value.converter, with value.converter.replace.null.with.default=false, or for Avro value.converter.ignore.default.for.nullables=true"
+    } else if let Some(setting) = &filling {
+        setting
     } else if !is_keyed && get("snapshot.max.threads").is_some_and(|it| it != "1") {
         "snapshot.max.threads=1"
     } else {
-        return Ok(());
+        ensure!(
+            notified_in.is_some() || !is_keyed,
+            "Debezium needs notification.enabled.channels=sink and a notification.sink.topic.name, since nothing else shows that a snapshot is whole, or has found the table empty"
+        );
+        return Ok(notified_in.map(|it| it.trim().to_owned()));
     };
     let repair = if is_keyed {
         "have it take a whole snapshot, which repairs the links"
