@@ -147,7 +147,7 @@ def test_rows_that_are_resent_in_their_order_after_a_restore_give_the_same_answe
     steps = [step for account in range(0, 12, 2) for step in history(account, 8)]
     new = sites("--keep", "1h", nodes=3, epoch_every="200ms", empty=True)
     assert new.begin_restore(folder.as_uri()).wait() == 0
-    for site in old, new:
+    for site in old, new.trust_order():
         client = site.client()
         for sequence, (input, row) in enumerate(steps):
             client.send([row], input=input, batch_id=("desk", sequence))
@@ -217,7 +217,7 @@ def test_with_manual_epochs_resent_rows_have_the_order_of_the_epochs_that_they_j
 ) -> None:
     [first] = (old := sites(nodes=1)).pass_epochs(1)
     old.back_up(folder.as_uri())
-    client = sites(nodes=1, empty=True).restore(folder.as_uri(), first).client()
+    client = sites(nodes=1, empty=True).restore(folder.as_uri(), first).trust_order().client()
     client.send([(7, True)], input="flags", batch_id=("desk", 0))
     if closes_between:
         client.close(1)

@@ -156,6 +156,7 @@ impl Version {
             let factor =
                 if matches!(self, Version::Doubled | Version::DoubledTotal) { 2 } else { 1 };
             scope.answer("share", move |_, people: u64| 60 * factor / people);
+            scope.answer("count", |_, from: u64| count_down(from));
             let now = || UNIX_EPOCH.elapsed().unwrap().as_micros() as u64;
             let keep = |&cents: &u64, kept: &mut Kept, _| {
                 *kept = Kept(cents);
@@ -201,6 +202,9 @@ impl Version {
         };
         let routes = OpenApiRouter::new()
             .route("/share/{epoch}/{people}", get(share))
+            .route("/count/{from}", get(count))
+            .route("/unread", get(unread))
+            .route("/twice", get(twice))
             .route("/latest", get(latest))
             .route("/latest/share", get(latest_share));
         let job = Job::new("payments", dataflow).input::<Payment>("payments");
@@ -218,6 +222,35 @@ async fn share(
     assert!(people < 100, "that is a crowd");
     let snapshot = workers.as_of(Some(Epoch(epoch))).await?;
     Ok(snapshot.ask::<_, u64>(WorkerId(0), "share", &people).await?.to_string())
+}
+
+/// A look-up whose worker recurses so many times.
+async fn count(State(workers): State<Workers>, Path(from): Path<u64>) -> Result<String, Problem> {
+    Ok(workers.as_of(None).await?.ask::<_, u64>(WorkerId(0), "count", &from).await?.to_string())
+}
+
+/// A look-up of two steps. In between it makes the file `asked`, and waits for the file `go`.
+async fn twice(State(workers): State<Workers>) -> Result<String, Problem> {
+    let snapshot = workers.as_of(Some(Epoch(0))).await?;
+    let ask = || snapshot.ask::<_, u64>(WorkerId(0), "share", &1u64);
+    let first = ask().await?;
+    fs::write("asked", "").unwrap();
+    while !fs::exists("go").unwrap() {
+        tokio::time::sleep(std::time::Duration::from_millis(10)).await;
+    }
+    Ok((first + ask().await?).to_string())
+}
+
+/// Has more questions in hand than a node has turns, and leaves them, as a long reply does whose reader is slow.
+async fn unread(State(workers): State<Workers>) -> Result<String, Problem> {
+    let snapshot = workers.as_of(Some(Epoch(0))).await?;
+    let ask = |_| Box::pin(snapshot.ask::<_, u64>(WorkerId(0), "share", &1u64));
+    let mut asks = Vec::from_iter((0..1100).map(ask));
+    for ask in &mut asks {
+        drop(futures_util::poll!(tokio::task::unconstrained(ask)));
+    }
+    fs::write("asked", "").unwrap();
+    std::future::pending().await
 }
 
 /// The epoch that a look-up is about if it names none.
