@@ -1,6 +1,6 @@
 # Refused sightings raise no alarm while links are taken
 
-**Fixed.** A spare still refuses all input meanwhile, since it cannot tell a batch's price.
+**Fixed.** So are [the spares that refused all input](spares-refused-all-input-beside-sightings.md) meanwhile.
 
 **How it showed.** An independent test of the reserves had all 39 batches of sightings refused for memory, while small
 batches of links were taken. `tidewater_short_of_memory` was 1 in only 5 of 83 samples, so no alert paged.

@@ -21,13 +21,13 @@ PAYMENTS, DAYS = 4_000_000, 730
 MAPPING = ["--link", "customer:customer=device:device,card:card", "--time", "ts", "--for", "90d"]
 
 seeded = numpy.random.default_rng(1)
-customers = seeded.integers(0, 300_000, PAYMENTS)
+customers = seeded.integers(0, 80_000, PAYMENTS)
 ages = numpy.linspace(DAYS * 86400, 3600, PAYMENTS).astype(int)
 payments = polars.DataFrame(
     {
         "ts": numpy.datetime_as_string(numpy.datetime64(int(time.time()), "s") - ages, timezone="UTC"),
         "customer": customers,
-        "device": customers + seeded.integers(0, 3, PAYMENTS) * 200_000,
+        "device": customers + seeded.integers(0, 3, PAYMENTS) * 60_000,
         "card": 2 * customers + seeded.integers(0, 2, PAYMENTS),
     }
 ).select("ts", **{it: it[0] + polars.col(it).cast(polars.String) for it in ("customer", "device", "card")})

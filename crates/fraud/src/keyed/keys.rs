@@ -163,7 +163,8 @@ impl Keys {
             let changing = entries.present.part(part).filter(|&(key, &entry)| {
                 // A needless key waits for its turn, so a floor's work follows the links that it removes.
                 let matters = entry.pair().is_some() || self.dormant.get(key).is_some();
-                matters && entry.within(bounds_of(key.source, &all.present), self.close) != Some(entry)
+                matters
+                    && entry.within(bounds_of(key.source, &all.present), self.close) != Some(entry)
             });
             self.listed.extend(changing.map(|it| it.0.clone()));
         } else {

@@ -151,7 +151,8 @@ mod tests {
             let mut left = Vec::from_iter((0..2000).map(time));
             let mut times = Times { last_close: Some(-1), limit: Some(-1), now: None };
             let (reserved, mut steps) = (of(&left).most_shares(times) * 2000 / SHARES, 0);
-            while let Some(limit) = left_of(2000, &left).limit(times).filter(|_| left.len() as u64 > reserved)
+            while let Some(limit) =
+                left_of(2000, &left).limit(times).filter(|_| left.len() as u64 > reserved)
             {
                 let before = left.len();
                 left.retain(|&it| it == ANY_TIME || it > limit);
@@ -168,7 +169,10 @@ mod tests {
         let (spread, free) = (of(&Vec::from_iter(0..6400)), Times::default());
         assert_eq!((spread.most_shares(free), spread.limit(free)), (SHARES, Some(299)));
         let until = |last, limit| Times { last_close: Some(last), limit: Some(limit), now: None };
-        assert_eq!((spread.most_shares(until(0, 200)), spread.limit(until(0, 200))), (4, Some(200)));
+        assert_eq!(
+            (spread.most_shares(until(0, 200)), spread.limit(until(0, 200))),
+            (4, Some(200))
+        );
         assert_eq!(
             (spread.most_shares(until(0, 3199)), spread.limit(until(0, 3199))),
             (33, Some(299))

@@ -54,7 +54,14 @@ impl Routed for Note {
 
 impl Surveyor {
     pub fn new(exposure: SharedExposure, workers: u32) -> Self {
-        Self { exposure, workers, waiting: None, sum: Default::default(), all_timed: None, most_timed: RecentMost::default() }
+        Self {
+            exposure,
+            workers,
+            waiting: None,
+            sum: Default::default(),
+            all_timed: None,
+            most_timed: RecentMost::default(),
+        }
     }
 
     /// Takes this worker's `findings`. They need no sum unless the cluster `may_have_sightings`.
