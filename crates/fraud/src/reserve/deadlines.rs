@@ -54,7 +54,8 @@ impl RecentMost {
 impl Deadlines {
     /// A sample of a `table`, of which so many entries will lapse, among `all` that will. Each `turn` has another.
     pub fn sample<K: Record + Hash + Eq, V: Record>(
-        (table, until): (&Keyed<K, V>, fn(&V) -> Option<Timestamp>),
+        table: &Keyed<K, V>,
+        until: fn(&V) -> Option<Timestamp>,
         [timed, all]: [u64; 2],
         turn: u64,
     ) -> Self {

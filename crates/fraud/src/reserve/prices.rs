@@ -72,7 +72,7 @@ impl Work {
             + self.dropped_keys.1
             + moved * MOVED_ACCOUNT
             + settled * SETTLED_ACCOUNT
-            + (moved + self.new).min(self.watched) * WATCHED_ACCOUNT
+            + (moved + self.new).min(self.accounts).min(self.watched) * WATCHED_ACCOUNT
             + self.new * if self.is_first_epoch { FIRST_ACCOUNT } else { NEW_ACCOUNT }
             + self.named * NAMED_ACCOUNT
             + self.counted * COUNTED_ACCOUNT

@@ -87,8 +87,8 @@ impl Surveyor {
         let found = self.waiting.as_ref().expect("the survey comes first");
         let (timed, turn) = (sighted + found.keys.timed, found.epoch.0);
         let all = self.all_timed.unwrap_or(timed * u64::from(self.workers));
-        let mut deadlines = Deadlines::sample((records, |it| it.until()), [sighted, all], turn);
-        let of_keys = Deadlines::sample((keys, |it| it.lapses_at()), [found.keys.timed, all], turn);
+        let mut deadlines = Deadlines::sample(records, |it| it.until(), [sighted, all], turn);
+        let of_keys = Deadlines::sample(keys, |it| it.lapses_at(), [found.keys.timed, all], turn);
         deadlines.add(&of_keys);
         Note::Part(Box::new(Lapsing {
             upheld,
