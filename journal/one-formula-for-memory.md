@@ -1,0 +1,77 @@
+# One formula for memory
+
+**The real machine.** The job prices what an epoch can reach with one formula, a floor is priced when it is offered,
+and each batch says whether it adds, lapses, reworks or frees.
+
+## The problem
+
+A lone node refused sightings and keyed links at about a third of its budget, and plain links at 63%. Keys are the cure
+for repeated rows, so this blocked it. A full cluster also refused the removals that would empty it.
+
+## Our wrong guess
+
+We took the old prices for timid. They were about right. These are shares of a lone node of 1 GiB, at the first lasting
+refusal and then at the peak, when every link went in one epoch.
+
+| Separate pairs | Old forecast | With no reserve |
+|---|--:|--:|
+| Sightings | 32%, and 58% | 57%, and a halt |
+| Sightings, text ids | 25%, and 62% | 57%, and 108% |
+| Keyed links | 29%, and 61% | 57%, and 95% |
+| Keyed links, text ids | 24%, and 63% | 57%, and 113% |
+
+So no price could reach 55%. Either that epoch had to get cheaper, or it must not happen.
+
+A heap profile of such epochs found no one table to blame. A floor over pairs had, in bytes for each link: 182 in the
+journal, 126 in its sealing, 75 in the lists of removed keys and 70 for freeing accounts, against 150 that the keys gave
+back. With text ids, the parts of the stage after solving took 526 more. To halve that means rewriting a dozen tables
+that answers depend on, so we left them.
+
+## The choices
+
+| Question | Chosen | Not chosen, and why |
+|---|---|---|
+| A floor | It is priced when offered, by a sample of 256 versions on each worker. Deleted keys under it are forgotten in turn, and cost it nothing. | Room for it at all times is the bug. To spread it over epochs, argued only: the digests must not depend on memory, so every large truncation would have partial answers, even with memory to spare. |
+| A lapse | Steps of about a twentieth, which keep their size as the sightings dwindle. Keys with an `until` take the same steps. | Steps of an eighth gave 37 to 58%. Steps of a twentieth of what is left took up to 126 epochs. |
+| History of the earlier steps | A sixteenth of their peak | 150 bytes a sighting was more than a dense graph's whole state. |
+| A date such as 2099 | It is no step until it is 20 years away, and the limit waits before it. | As one instant, it turned the limit off. |
+| What a batch can do | Each row says so as it is parsed, on any node. | The job can tell only where it has workers, so a spare would have taken a floor unpriced. |
+| How other nodes learn of a floor | It commits alone. They price every key until their workers have heard it. | A count of keyed rows sent to every worker is a message for each worker and batch. |
+| A reserve and the buffers of a restore | The greater of the two | Their sum counted the buffers twice, since prices are peaks. |
+
+Every state that the old forecast admitted still has room for a floor over all its keys. The new refusal of a floor is
+met only where input used to be refused.
+
+## The formula
+
+`Work::bytes` is now a sum of counts times prices, with one bound: no more accounts move than there are. It had 24
+inputs and eight terms that corrected each other. Each end of an awaited link is priced once, as new or as joined. These
+are bytes for each link, from `measure.py` and `tests/fraud/measured.rs`, which has 28 cases.
+
+| Epoch | Peak | Forecast |
+|---|--:|--:|
+| A star lapses | 157 | 339 |
+| Pairs lapse; with text ids; all flagged | 300; 972; 1,648 | 469; 1,009; 1,809 |
+| A floor over pairs; with text ids | 391; 883 | 669; 1,209 |
+| A star is cut; flagged | 345; 607 | 569; 839 |
+| Devices are released | 378 | 572 |
+| Pairs are removed | 417 | 647 |
+| Pairs get keys | 611 | 1,484 |
+
+The forecast is above every peak, by 1.04 to 2.5 times.
+
+## What it gains
+
+See `experiments/memory-prices/shares.py`.
+
+## What is left
+
+- **Sightings of one instant.** Their epoch cannot be split and stay exact.
+- **Ignoring a busy account does not free memory.** Cutting a star left 176 bytes more for each link, on a state of 85,
+  as records, counts and sums. So a cluster that it would not fit must refuse it. A cut link that needs no record would
+  change what is stored.
+- **The census is not sent between nodes,** so spares and recovering nodes still refuse rows that rework. Nor are the
+  survey and the vetting deleted. Without them, a row of `ignored` would be priced as the busiest account, and one hub
+  near its limit would stop all links.
+- **A first epoch of sightings** is priced at about 1.6 KB each for `team`, which peaks at 650. The rest is for the
+  lapses and releases that may follow before any limit on the time is in force.
