@@ -228,3 +228,17 @@ def test_a_restore_by_time_passes_over_a_first_backup_of_a_leap(sites: Sites, ah
     [wanted] = site.pass_epochs(1)
     site.back_up(folder.as_uri())
     sites(nodes=1, empty=True).restore(folder.as_uri(), wanted, at=time_of(wanted))
+
+
+def test_a_restore_to_a_time_after_an_outage_minds_no_later_gap(sites: Sites, ahead: Path, folder: Path) -> None:
+    site = sites("--archive", folder.as_uri(), nodes=1)
+    site.pass_epochs(1)
+    reboot(site, ahead.touch)
+    wanted = site.pass_epochs(2)[-1]
+    time.sleep(0.01)
+    for _ in range(3):
+        site.await_archive(site.pass_epochs(1)[0])
+    max(folder.rglob("*.log")).unlink()
+    eventually(lambda: site.status()["archive"]["gaps"])
+    site.await_archive(site.pass_epochs(1)[0])
+    sites(nodes=1, empty=True).restore(folder.as_uri(), wanted, at=time_of(wanted, milliseconds=1))

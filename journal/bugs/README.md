@@ -137,6 +137,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-revoked-token-read-metrics](a-revoked-token-read-metrics.md) | A node that had missed a revocation served its metrics to that token |
 | [a-revoked-tokens-waiting-reads-stayed-open](a-revoked-tokens-waiting-reads-stayed-open.md) | A revoked token's waiting reads stayed open |
 | [a-rolling-restart-passed-for-flapping](a-rolling-restart-passed-for-flapping.md) | A rolling restart passed for flapping |
+| [a-rollout-that-had-turned-back-looked-ready](a-rollout-that-had-turned-back-looked-ready.md) | A rolling upgrade that had turned back still looked ready |
 | [a-row-number-hides-an-overlap](a-row-number-hides-an-overlap.md) | A row number hides the overlap of two exports |
 | [a-search-never-ended](a-search-never-ended.md) | The rings solver could search for ever |
 | [a-second-header-is-a-link](a-second-header-is-a-link.md) | With text ids, a second CSV header was loaded as a link |
@@ -168,6 +169,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [an-object-passed-for-a-null](an-object-passed-for-a-null.md) | An object in the wrong place passed for a null |
 | [an-old-build-took-over-above-a-new-checkpoint](an-old-build-took-over-above-a-new-checkpoint.md) | An old build took over again above a checkpoint that it could not read |
 | [an-ordinary-row-passed-for-a-second-header](an-ordinary-row-passed-for-a-second-header.md) | An ordinary row passed for a second header |
+| [an-outage-made-a-later-gap-bar-restores](an-outage-made-a-later-gap-bar-restores.md) | After an outage, a later gap barred a restore by time |
 | [an-outages-backlog-stayed-refused](an-outages-backlog-stayed-refused.md) | An outage's backlog of sightings stayed refused while any other batch fitted |
 | [an-unlucky-link-passed-for-a-poor-one](an-unlucky-link-passed-for-a-poor-one.md) | An unlucky link passed for a poor one |
 | [an-untried-build-ended-the-way-back](an-untried-build-ended-the-way-back.md) | A build that had no trial ended the way back |

@@ -12,7 +12,8 @@ after the setting back kept it from meeting the leap.
 again. It then goes through to that epoch. If the archive breaks off first, the restore is refused, and names the exact
 time of the epoch before the leap.
 
-**Cost.** A restore to a time within a true outage also reads the log for as long again as the outage lasted. A leap
-that the ledger has forgotten, and that `--allow-loss` sets back, still rests on the prompt backup.
+**Cost.** A restore to a time soon after a true outage also reads the log
+[since the latest backup](an-outage-made-a-later-gap-bar-restores.md). A leap that the ledger has forgotten, and that
+`--allow-loss` sets back, still rests on the prompt backup.
 
 **Tests.** `test_a_restore_by_time_passes_a_leap_though_no_backup_has_followed_it`.

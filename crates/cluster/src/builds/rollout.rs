@@ -32,12 +32,17 @@ pub(crate) struct Arrival {
     on_trial_until: Duration,
     /// The first epoch that had not been announced when this node came.
     came_before: Option<Epoch>,
+    /// Whether the rollout had been turned back from this node's build when the node came, and still is.
+    is_turned_away: Option<bool>,
 }
 
 impl Arrival {
     /// `has_workers` says whether this node is a member of any generation.
     pub fn tick(&mut self, cx: &mut Context, has_workers: bool) {
         let (node, ours, builds) = (cx.node(), cx.config.ledger.build, cx.state().builds());
+        let is_leaving = builds.rollout.as_ref().is_some_and(|it| it.from == ours)
+            && cx.state().newcomer() == Some(ours);
+        *self.is_turned_away.get_or_insert(is_leaving) &= is_leaving;
         // Release 0.3 may save every epoch soon after its close, so only one epoch is waited for.
         let next = cx.state().unannounced();
         let awaits_epoch =
@@ -58,9 +63,13 @@ impl Arrival {
     /// Whether this node's workers are on trial, or were so lately that readers may need the old build.
     /// Until a trial has had an epoch to match, even a node without workers is. So the old build keeps its other
     /// nodes for as long as only it can go on. So is every node while the log's format has no closing times.
+    ///
+    /// A node that is started with a build which has been turned back counts too. Whoever restarts the nodes in turn, and
+    /// goes by their readiness alone, would else take away the last that can compute.
     pub fn is_on_trial(&self, cx: &Context) -> bool {
         let is_held = cx.state().format() < 16 && cx.state().builds().halting_failure().is_none();
-        is_held || cx.now < self.on_trial_until
+        let is_turned_away = self.is_turned_away == Some(true) && cx.stands_aside();
+        is_held || is_turned_away || cx.now < self.on_trial_until
     }
 }
 

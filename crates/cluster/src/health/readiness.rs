@@ -54,7 +54,8 @@ pub enum Unready {
     ReplicaBehind,
     /// Its workers run a rollout's new build, which has not taken over, or has only just.
     #[error(
-        "this node's build is on trial, or has only just ended it; stop no other node meanwhile"
+        "this node's build is on trial, has only just ended it, or has been turned back; see `status`, and stop no \
+         other node meanwhile"
     )]
     OnTrial,
     /// It serves, but lacks fragments or has yet to check them.

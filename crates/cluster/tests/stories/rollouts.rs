@@ -242,6 +242,26 @@ fn a_rollout_turns_round_each_time_that_its_new_nodes_are_lost() {
 }
 
 #[test]
+fn a_node_that_is_started_with_a_build_that_was_turned_back_is_not_ready_until_that_is_asked_for_again()
+ {
+    let mut roll = Roll::begin(3, 2, NEW);
+    let first = roll.nodes_to_restart()[0];
+    roll.restart(&[first], NEW);
+    (0..31).for_each(|_| roll.epoch());
+    roll.world.kill(first);
+    roll.expect_recovery_by(OLD);
+    roll.start(first, NEW);
+    let is_ready = |roll: &mut Roll| {
+        (0..30).for_each(|_| roll.epoch());
+        roll.world.run_for(seconds(20));
+        roll.world.node(first).ready(roll.world.now).is_ok()
+    };
+    assert!(!is_ready(&mut roll), "the operator would go on");
+    roll.ask_for(NEW);
+    assert!(is_ready(&mut roll));
+}
+
+#[test]
 #[should_panic(expected = "start more nodes with it")]
 fn known_bug_a_rollout_that_was_called_off_stalls_if_the_old_builds_last_node_is_lost() {
     let mut roll = Roll::begin(3, 1, WRONG);

@@ -104,14 +104,22 @@ impl Found {
             is_over || is_wanted(later) || later.applied() >= through
         };
         let in_doubt = || ReplayError::Gap(epoch, closed_at);
-        let mut scout = Found::begin(&self.store, self.backup, Replay::only_check).await?;
+        // A state knows when the time was last set back, so no log is needed up to a backup that has seen no such thing.
+        let latest = BackupName::latest_in(&self.store).await?;
+        let mut later = None;
+        if let Some(backup) = latest.filter(|it| (state.applied()..=through).contains(&it.index)) {
+            later = Found::begin(&self.store, backup, Replay::only_check).await.ok();
+        }
+        let mut scout = match later.filter(|it| it.replay.state().last_set_back() <= Some(epoch)) {
+            Some(later) => later,
+            None => Found::begin(&self.store, self.backup, Replay::only_check).await?,
+        };
         scout.replay_until(is_done).await.with_context(in_doubt)?;
         let end = scout.replay.state();
         if is_wanted(end) {
             return Ok(Some(Epoch(end.open_epoch().0 - 1)));
         }
         // The time may have been set back where the archive has a gap.
-        let latest = BackupName::latest_in(&self.store).await?;
         ensure!(
             is_done(&scout.replay) || latest.is_none_or(|it| it.index <= end.applied()),
             in_doubt()
