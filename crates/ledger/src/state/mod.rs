@@ -291,6 +291,11 @@ impl State {
         &self.bookmarks
     }
 
+    /// Whether `epoch` closed during a load only on the word of tokens that may not send to every input.
+    pub fn was_narrowly_loading(&self, epoch: Epoch) -> bool {
+        self.sections.narrow_loads.has(epoch)
+    }
+
     /// How many times a bookmark has been deleted. Formats before 17 do not count that.
     pub fn bookmark_deletions(&self) -> Option<u64> {
         (self.format >= 17).then(|| self.deletions.count())
@@ -425,6 +430,11 @@ impl State {
         self.sections.leaps.has_set_back_since(self.clock.saturating_sub(ticks), self.unannounced())
     }
 
+    /// The last epoch that has set the time back.
+    pub fn last_set_back(&self) -> Option<Epoch> {
+        self.sections.leaps.last_set_back()
+    }
+
     /// Whether the job may be keeping what a leap of the clocks has lapsed.
     pub fn has_leap(&self) -> bool {
         self.sections.leaps.is_present()
@@ -450,6 +460,15 @@ impl State {
         self.formats_since.iter().rfind(|(_, since)| *since <= epoch).map_or(16, |it| it.0)
     }
 
+    /// The first epoch that the current build may work out answers about. Its job may vouch that all its builds answer
+    /// alike about the epochs that closed in some format or a later one.
+    pub fn first_answered(&self, alike_since: Option<u32>) -> Epoch {
+        let (job_since, feed_since) = (self.builds.job_since, self.builds.feed_since);
+        let vouched =
+            self.formats_since.iter().find(|it| alike_since.is_some_and(|format| it.0 >= format));
+        vouched.map_or(job_since, |it| it.1.min(job_since)).max(feed_since)
+    }
+
     /// The oldest epoch that closed within [`Config::keep`](crate::Config::keep) of the latest announced.
     pub fn kept_from(&self) -> Option<Epoch> {
         self.times.kept_from()
@@ -468,6 +487,11 @@ impl State {
     /// The oldest and the newest epoch that long reads may still be using.
     pub fn held(&self) -> Option<(Epoch, Epoch)> {
         self.holds.span()
+    }
+
+    /// Whether a hold on `epoch` would be forgotten if every node stopped now, though the log could have it.
+    pub fn lacks_hold(&self, epoch: Epoch) -> bool {
+        self.format >= 17 && !self.holds.has(epoch)
     }
 
     pub(crate) fn is_hold_due(&self, epoch: Epoch) -> bool {
