@@ -32,7 +32,7 @@ that answers depend on, so we left them.
 | Question | Chosen | Not chosen, and why |
 |---|---|---|
 | A floor | It is priced when offered, by a sample of 256 versions on each worker. Deleted keys under it are forgotten in turn, and cost it nothing. | Room for it at all times is the bug. To spread it over epochs, argued only: the digests must not depend on memory, so every large truncation would have partial answers, even with memory to spare. |
-| A lapse | Steps of about a twentieth, which keep their size as the sightings dwindle. Keys with an `until` take the same steps. | Steps of an eighth gave 37 to 58%. Steps of a twentieth of what is left took up to 126 epochs. |
+| A lapse | Steps of about one in 25, which keep their size as the sightings dwindle. Keys with an `until` take the same steps. | Steps of an eighth gave 37 to 58%, and of a twentieth 54 to 63%. Steps of a twentieth of what is left took up to 126 epochs. |
 | History of the earlier steps | A sixteenth of their peak | 150 bytes a sighting was more than a dense graph's whole state. |
 | A date such as 2099 | It is no step until it is 20 years away, and the limit waits before it. | As one instant, it turned the limit off. |
 | What a batch can do | Each row says so as it is parsed, on any node. | The job can tell only where it has workers, so a spare would have taken a floor unpriced. |

@@ -1,7 +1,7 @@
 //! When the cluster's sightings and keys lapse, by a sample. It tells how many can lapse in one epoch, if the time
 //! [has a limit](Times::limit), and what that limit should be.
 //!
-//! A *step* is about a twentieth of the sightings, or all that lapse at one instant if those are more. Room is always
+//! A *step* is about one in 25 of the sightings, or all that lapse at one instant if those are more. Room is always
 //! kept for one, so **the limit can always move on.** A date in the far future stands for never, and is no step until
 //! it comes nearer. The limit waits before it. While the sightings dwindle, a step keeps its size, or a catch-up would
 //! have no end.
@@ -14,11 +14,11 @@ use tidewater::{Epoch, Keyed, Record, Times, Timestamp};
 use super::sample::sample;
 
 /// The sample is summed up as so many times, each of which stands for an equal share of the sightings.
-pub const SHARES: u64 = 64;
-const STEP_SHARES: u64 = 3;
-/// All workers together look at about so many records. The standard error of a step is then a third of a share.
+pub const SHARES: u64 = 128;
+const STEP_SHARES: u64 = 5;
+/// All workers together look at about so many records. The standard error of a step is then half a share.
 const SAMPLED: u64 = 2048;
-const ERROR_SHARES: usize = 1;
+const ERROR_SHARES: usize = 2;
 /// A worker looks at up to so many times more, if few of its entries lapse.
 const MOST_DILUTION: u64 = 8;
 /// A catch-up takes about so many epochs.
@@ -161,22 +161,22 @@ mod tests {
                 (times, steps) =
                     (Times { last_close: Some(limit), limit: Some(limit), now: None }, steps + 1);
             }
-            assert!(left.len() as u64 <= reserved && steps <= 32, "seed {seed}: {steps} steps");
+            assert!(left.len() as u64 <= reserved && steps <= 40, "seed {seed}: {steps} steps");
         }
     }
 
     #[test]
     fn only_a_limit_that_is_in_force_lessens_the_reserve_and_none_is_asked_for_in_vain() {
         let (spread, free) = (of(&Vec::from_iter(0..6400)), Times::default());
-        assert_eq!((spread.most_shares(free), spread.limit(free)), (SHARES, Some(299)));
+        assert_eq!((spread.most_shares(free), spread.limit(free)), (SHARES, Some(249)));
         let until = |last, limit| Times { last_close: Some(last), limit: Some(limit), now: None };
         assert_eq!(
             (spread.most_shares(until(0, 200)), spread.limit(until(0, 200))),
-            (4, Some(200))
+            (7, Some(200))
         );
         assert_eq!(
             (spread.most_shares(until(0, 3199)), spread.limit(until(0, 3199))),
-            (33, Some(299))
+            (66, Some(249))
         );
         assert_eq!(spread.limit(until(3000, 3199)), Some(3199));
         assert_eq!(spread.most_shares(until(9999, 700)), SHARES);
@@ -192,7 +192,7 @@ mod tests {
         let (deadlines, today) = (of(&[never; 100]), Times { now: Some(0), ..Times::default() });
         assert_eq!(deadlines.limit(today), Some(never - 1));
         let limited = Times { last_close: Some(0), limit: Some(never - 1), ..today };
-        assert_eq!((deadlines.most_shares(limited), deadlines.limit(limited)), (4, limited.limit));
+        assert_eq!((deadlines.most_shares(limited), deadlines.limit(limited)), (7, limited.limit));
         assert_eq!(deadlines.most_shares(Times { now: Some(2 * FAR_FUTURE), ..limited }), SHARES);
     }
 }
