@@ -136,6 +136,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [memory-over-an-hour](memory-over-an-hour.md) | Memory levelled off in both runs, and neither had a lasting refusal. |
 | [moving-a-connector-to-keys](moving-a-connector-to-keys.md) | A connector that has sent signed rows switches to keyed rows in place, and epochs say `loading` until the operator has taken a snapshot and cleared the old sums. |
 | [node-memory](node-memory.md) | Stop the allocator rounding up and hoarding, and give memory back only when it is needed. |
+| [one-formula-for-memory](one-formula-for-memory.md) | The job prices what an epoch can reach with one formula, a floor is priced when it is offered, and each batch says whether it adds, lapses, reworks or frees. |
 | [overflow-checks](overflow-checks.md) | A release checks the arithmetic of all our own crates. The cost is too small for the scorecard to show. |
 | [producer-names](producer-names.md) | Ration names that are kept for good, and let a session's name carry its age so that it can be dropped. |
 | [quick-machines](quick-machines.md) | Among hundreds of small machines, give the workers to the 72 with the shortest round trips. |

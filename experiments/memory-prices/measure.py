@@ -83,9 +83,7 @@ CASES: dict[str, Callable[[], list[list[Rows]]]] = {
     },
     **{f"cut {it}": lambda it=it: [[links(it)], [limit(2)]] for it in ("star", "devices", "dense")},
     **{f"release {it}": lambda it=it: [[links(it), limit(2)], [limit(0)]] for it in ("star", "devices", "dense")},
-    **{
-        f"cut {it}, flagged": lambda it=it: [[links(it), marks("flags", it)], [limit(2)]] for it in ("star", "devices")
-    },
+    **{f"cut {it}, flagged": lambda it=it: [[links(it), marks("flags", it)], [limit(2)]] for it in ("star", "devices")},
     **{
         f"release {it}, flagged": lambda it=it: [[links(it), marks("flags", it), limit(2)], [limit(0)]]
         for it in ("star", "devices")

@@ -62,6 +62,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |
 | [rows-went-back-after-a-blocking-snapshot](rows-went-back-after-a-blocking-snapshot.md) | Rows went back after a blocking snapshot |
+| [sightings-and-keys-were-refused-at-a-third-of-the-memory](sightings-and-keys-were-refused-at-a-third-of-the-memory.md) | Sightings and keyed links were refused at a third of the memory |
 | [sound-node-is-unready-with-a-long-election-timeout](sound-node-is-unready-with-a-long-election-timeout.md) | With a long `election_timeout`, one node's crash makes a sound node unready |
 | [stack-overflow-kills-the-nodes-at-every-replay](stack-overflow-kills-the-nodes-at-every-replay.md) | A job that overflows its stack kills the nodes at every replay |
 | [stages-outgrow-the-forecast](stages-outgrow-the-forecast.md) | A limit, a mark, sightings or a lapse kill the nodes at every replay |
@@ -77,6 +78,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
+| [a-backfill-was-refused-with-the-advised-memory](a-backfill-was-refused-with-the-advised-memory.md) | A backfill was refused with the memory that its dry run advised |
 | [a-backlog-never-drained](a-backlog-never-drained.md) | A backlog never drained |
 | [a-backup-failed-with-its-nodes-store](a-backup-failed-with-its-nodes-store.md) | A request for a backup failed if only its node could not use the store |
 | [a-backup-on-a-bare-mount-point-succeeded](a-backup-on-a-bare-mount-point-succeeded.md) | A backup to a bare mount point succeeded |
@@ -96,6 +98,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-first-start-that-stopped-bound-the-connector](a-first-start-that-stopped-bound-the-connector.md) | A first start that applied nothing stopped the connector for good |
 | [a-flagged-giant-took-fewer-sightings](a-flagged-giant-took-fewer-sightings.md) | A giant with many flags took a third fewer sightings |
 | [a-forwarded-batch-got-503-for-want-of-room](a-forwarded-batch-got-503-for-want-of-room.md) | A forwarded batch got `503` for want of room |
+| [a-full-cluster-refused-removals](a-full-cluster-refused-removals.md) | A full cluster refused the rows that would empty it |
 | [a-glob-of-keyed-folders-put-day-10-first](a-glob-of-keyed-folders-put-day-10-first.md) | A shell's list of keyed folders put `day=10` before `day=9` |
 | [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
@@ -690,6 +693,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [soft-deletes-dropped-rows-that-are-valid-to-9999](soft-deletes-dropped-rows-that-are-valid-to-9999.md) | `--soft-deletes` dropped every row that is valid to 9999 |
 | [some-harnesses-let-a-panic-pass](some-harnesses-let-a-panic-pass.md) | Some harnesses let a panic pass |
 | [spare-takes-a-link-that-members-refuse](spare-takes-a-link-that-members-refuse.md) | A spare, or a node that is recovering, takes a link that the members refuse |
+| [spares-refused-all-input-beside-sightings](spares-refused-all-input-beside-sightings.md) | While sightings were refused for memory, spares refused all input |
 | [split-votes-make-a-sound-node-unready](split-votes-make-a-sound-node-unready.md) | Split votes made a sound node unready |
 | [start-at-took-a-local-time-for-utc](start-at-took-a-local-time-for-utc.md) | `--start-at` took a local time for UTC |
 | [start-at-was-dropped-for-a-topic-of-also](start-at-was-dropped-for-a-topic-of-also.md) | `--start-at` was dropped for a topic of `--also` |

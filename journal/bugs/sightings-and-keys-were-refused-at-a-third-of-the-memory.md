@@ -4,7 +4,8 @@
 
 **Found by** an independent test of the limits.
 
-**How it showed.** A lone node refused them for good while it used 26 to 32% of its budget, where plain links reached 63%.
+**How it showed.** A lone node refused them for good while it used 26 to 32% of its budget, where plain links reached
+63%.
 
 **Cause.** Room was always kept for a floor that removes every key. Sightings kept room for an eighth of them to lapse,
 and 150 bytes for each of the others, which is as much as a sighting takes in a dense graph. That reserve was added to

@@ -35,8 +35,12 @@ with Small(*(("--ids", "text") if "--text" in sys.argv else ())) as cluster:
     while not UNTIL and not cluster.takes("keyed_links", HEADER + "t,,2,floor,,,\n"):
         numbers = range(deleted, deleted := deleted + ROWS)
         deletions = HEADER + "".join(f"t,{it:0{WIDTH}},1,delete,,,\n" for it in numbers if it < keys)
-        if numbers.start >= keys or not any(cluster.takes("keyed_links", deletions) or cluster.close() for _ in range(40)):
-            verdict(False, f"after {numbers.start} deletions, more of them or the floor were refused: {cluster.refusal}")
+        if numbers.start >= keys or not any(
+            cluster.takes("keyed_links", deletions) or cluster.close() for _ in range(40)
+        ):
+            verdict(
+                False, f"after {numbers.start} deletions, more of them or the floor were refused: {cluster.refusal}"
+            )
         if deleted % (4 * ROWS) == 0:
             cluster.close()
     print(f"the floor was taken after {deleted} deletions")

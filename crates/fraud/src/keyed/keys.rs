@@ -11,7 +11,6 @@ use crate::inputs::{Fact, Says};
 use crate::key::{Bounds, Close, Entry, Key, LAPSES_MARKED_SINCE_FORMAT, Update};
 use crate::lapses::Lapses;
 use crate::pair::Pair;
-use crate::reserve::KeyCensus;
 use crate::tables::owner;
 
 pub const KEYS: Table<Key, Entry> = Table::new("keys", |router, key| router.worker_for(key));
@@ -32,7 +31,7 @@ pub struct Keys {
     sources: Dated<u64, CompactString>,
     bounds: Dated<u64, Bounds>,
     lapses: Lapses<Key, Entry>,
-    /// The keys' bytes on the heap, and how many will lapse. They are not stored, but counted when first asked for.
+    /// These are not stored, but counted when first asked for.
     totals: Option<[u64; 2]>,
     marks_lapses: Box<dyn Fn(Epoch) -> bool + Send>,
     close: Close,
@@ -108,15 +107,13 @@ impl Keys {
         self.entries.now()
     }
 
-    pub fn census(&mut self, epoch: Epoch) -> KeyCensus {
-        let entries = self.entries.now();
-        let [heap_bytes, timed] = *self.totals.get_or_insert_with(|| {
-            let mut totals = [0; 2];
+    /// The keys' bytes on the heap, and how many of them will lapse.
+    pub fn totals(&mut self) -> [u64; 2] {
+        *self.totals.get_or_insert_with(|| {
+            let (mut totals, entries) = ([0; 2], self.entries.now());
             entries.iter().for_each(|(key, &it)| total(&mut totals, key, [None, Some(it)]));
             totals
-        });
-        KeyCensus { count: entries.len() as u64, timed, heap_bytes, versions: Vec::new() }
-            .sample_versions(&entries, epoch.0)
+        })
     }
 
     /// Takes one of the epoch's rows, before [`Self::start`].

@@ -21,7 +21,7 @@ use crate::dormant::Missed;
 use crate::dormant_ends::DormantEnds;
 use crate::keyed::Keys;
 use crate::pair::{HELD_WHILE_CUT, Pair, Record};
-use crate::reserve::{Findings, Lapsing, Note, SharedExposure, Survey, Surveyor};
+use crate::reserve::{Findings, KeyCensus, Lapsing, Note, SharedExposure, Survey, Surveyor};
 
 /// How many pairs are handled with the locks taken once, and their records fetched together.
 const AT_A_TIME: usize = 64;
@@ -195,7 +195,7 @@ impl Stage for Links {
             limits,
             with_cut_links: self.muting.accounts_with_cut_links(),
             kept: self.pairs.records.upheld()[0],
-            keys: self.keys.census(graph.epoch()),
+            keys: KeyCensus::of(self.keys.totals(), &self.keys.now(), graph.epoch().0),
             lapsing: Lapsing::default(),
         };
         // While any worker has a sighting, the stage runs on all.

@@ -39,10 +39,10 @@ struct OfEpoch {
 }
 
 impl KeyCensus {
-    pub fn sample_versions(self, keys: &Keyed<Key, Entry>, turn: u64) -> Self {
+    pub fn of([heap_bytes, timed]: [u64; 2], keys: &Keyed<Key, Entry>, turn: u64) -> Self {
         let some = sample(keys, SAMPLED, turn).into_iter();
         let version = |(key, it): (&Key, &Entry)| it.pair().map(|_| (key.source, it.version()));
-        Self { versions: some.map(version).collect(), ..self }
+        Self { count: keys.len() as u64, timed, heap_bytes, versions: some.map(version).collect() }
     }
 
     /// So many of the keys, with their share of the heap.

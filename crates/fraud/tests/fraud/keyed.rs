@@ -191,7 +191,8 @@ fn the_job_says_exactly_how_late_the_links_were_to_last_that_outlasted_a_leap_an
             };
             let lapsed = untils.extract_if(.., |_, it| *it <= now).map(|it| it.1);
             forgotten = forgotten.max(lapsed.filter(|&it| it > THROUGH).max());
-            let said = |it| run.ask::<Option<i64>>(it, Scope::FORGOTTEN, done.epoch, &());
+            let said =
+                |it| run.ask::<Option<i64>>(it, Scope::FORGOTTEN, done.epoch, &tidewater::Epoch(0));
             assert_eq!(run.workers().filter_map(said).max(), forgotten, "seed {seed}");
             now += random.i64(1..2 * TICK);
         }
