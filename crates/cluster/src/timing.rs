@@ -259,7 +259,7 @@ pub(crate) const SHORTEST_QUEUE: Duration = millis(40);
 pub(crate) const WAIT_FOR_DELEGATE: Duration = millis(1500);
 /// For how long one that was late is then sent no more. That is several saves.
 pub(crate) const LATE_DELEGATE_SHUNNED: Duration = seconds(30);
-/// How long a replica waits for an older one to restore. One early is better than both late.
+/// How long a replica waits for an older one to restore, or to gain on its backlog. One early is better than both late.
 pub(crate) const HEAD_START: Duration = seconds(20);
 /// How long a worker of an ended generation may take over its last step, before it is fetched instead.
 pub(crate) const LAST_STEP: Duration = seconds(1);
