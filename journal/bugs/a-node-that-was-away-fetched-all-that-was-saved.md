@@ -9,17 +9,24 @@ none was ready after 90 s.
 **Cause.** A node rebuilt its fragment of every live blob, and a fragment is rebuilt from the whole blob. But no
 descriptor counts on a node that was away, and the next checkpoints replace those blobs.
 
-**Fix.** While a node [catches up](the-leader-drowned-in-copies-of-its-log.md) from the log's entries, it does without
-each blob whose descriptor does not name it. The log took that descriptor only because every majority can read the blob
-from the holders that it names. One of those that loses its disk still counts as failed until it has rebuilt everything.
+**Fix.** A node that [catches up](the-leader-drowned-in-copies-of-its-log.md) does without the blobs that were stored
+while it was away. The log took each descriptor only because every majority can read the blob from the holders that it
+names. One of those that loses its disk still counts as failed until it has rebuilt everything.
+
+At first a node went by the descriptors in the log's entries. So one that had restarted, or was sent a snapshot, still
+rebuilt everything. To keep each blob's holders in the catalog would add 20 bytes a blob on 128 nodes, and 130 on 1,000.
+The state [keeps one number for each node](../../crates/ledger/src/state/reliance.rs) instead: the latest expiry of any
+blob that has named it. Whatever expires later was stored without it. That one rule serves all three ways back.
+
+While a node lacked many fragments, its control thread also walked them all at every turn, to see whether any was
+damaged. That took 0.04 of a core on a slow member. The damaged ones are now kept apart.
 
 **Cost.** Until the chain is replaced, those blobs have no more fragments than the promise needs. That matters only to a
-salvage, so clusters of up to five nodes rebuild all, as before.
+salvage, so clusters of up to five nodes rebuild all, as before. The numbers are stored from format 20 on.
 
-**Still open.** A node that has restarted, or that is sent a snapshot, rebuilds everything. So does one that the
-majority needs at once, or that has missed under 48 KiB of the log. The first two need each blob's holders in the
-catalog, which is a new format. The test is
-`known_bug_a_node_that_restarts_or_needs_a_snapshot_rebuilds_what_nothing_counts_on`.
+**Still open.** A node rebuilds what it has missed if the majority needs it at once, or if that is under 48 KiB of the
+log. So does one that restarts again after it has stored anything new, as far as those blobs are still live.
 
-**Tests.** `nodes_that_were_only_away_rebuild_nothing_and_every_majority_can_still_read_everything`, and
-`the_holders_can_then_lose_their_disks_one_minority_after_another`.
+**Tests.** `nodes_that_were_only_away_rebuild_nothing_and_every_majority_can_still_read_everything`,
+`another_minority_can_be_lost_at_any_stage_of_a_return`, and
+`the_holders_can_then_lose_their_disks_one_minority_after_another`. Each tries all ways back.

@@ -34,6 +34,7 @@ mod members;
 mod name_allowance;
 pub(crate) mod owners;
 mod read_back;
+mod reliance;
 mod resending;
 pub(crate) mod resizing;
 mod rollout;
@@ -716,6 +717,11 @@ impl State {
     /// The last tick of the clock at which a descriptor of `blob` may commit.
     pub(crate) fn expiry(&self, blob: BlobId) -> u64 {
         self.lifetimes.expiry(blob)
+    }
+
+    /// Whether the descriptor of a live `blob` may have named `node` as a holder.
+    pub(crate) fn may_count_on(&self, node: NodeId, blob: BlobId) -> bool {
+        self.sections.reliance.may_count_on(node, blob)
     }
 
     pub(crate) fn catalog(&self) -> &Catalog {

@@ -184,7 +184,7 @@ impl SalvagedState {
         (self.0.backups, self.0.doubt, self.0.holds) = Default::default();
         self.0.sections.departed_clocks = None;
         self.0.sections.kept_backups.clear();
-        self.0.sections.arrangement = Default::default();
+        (self.0.sections.arrangement, self.0.sections.reliance) = Default::default();
         self.0.access.forget_named_tokens();
         self.0.catalog = Catalog::of(self.references_to_recover().map(|it| (it, codings[&it])));
     }

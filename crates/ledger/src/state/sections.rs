@@ -25,6 +25,7 @@ crate::sections! {
 
         // 80 to 89: topology and health.
         80 => arrangement: super::arrangement::Arrangement,
+        81 => reliance: super::reliance::Reliance,
         85 => rearrangements: u64,
 
         // 90 to 99: sources and keys.

@@ -12,6 +12,7 @@ use super::backups::{KeptBackup, Pins};
 use super::checkpoints::{self, Checkpoints};
 use super::command::{Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk};
 use super::leaps::{LEAPS_SINCE_FORMAT, TimeStep};
+use super::reliance::RELIANCE_SINCE_FORMAT;
 use super::resizing::may_advance;
 use super::times::MOST_KEPT;
 use super::{
@@ -47,6 +48,10 @@ pub(crate) fn apply(
         transition.apply_command(command);
         transition.change_checkpoints(Checkpoints::plan_for_bulk_load);
         transition.change_checkpoints(Checkpoints::make_full_if_needed);
+    }
+    if transition.state.format >= RELIANCE_SINCE_FORMAT {
+        let (ids, state) = (transition.state.membership().ids(), &mut *transition.state);
+        state.sections.reliance.follow(&transition.changes.claimed, ids, &state.catalog);
     }
     if transition.state.backups.is_any_running() {
         transition.follow_backups(data);
