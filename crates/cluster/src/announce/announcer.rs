@@ -31,6 +31,8 @@ pub(crate) struct Announcer {
     unfinished: BTreeMap<Generation, Epoch>,
     /// When each was last heard to get further.
     advanced_at: BTreeMap<Generation, Duration>,
+    /// The fewest closed epochs that each has had left since its backlog began to shrink, and when it got there.
+    least_backlog: BTreeMap<Generation, (u64, Option<Duration>)>,
     /// The generation that was first to complete each recent epoch.
     winners: VecDeque<Generation>,
     /// The last epoch that was seen to have a batch while it was open.
@@ -86,6 +88,12 @@ impl Announcer {
             *known = unfinished;
             self.advanced_at.retain(|&known, _| cx.generation(known).is_some());
             self.advanced_at.insert(generation, cx.now);
+            let backlog = cx.state().open_epoch().0.saturating_sub(unfinished.0);
+            self.least_backlog.retain(|&known, _| cx.generation(known).is_some());
+            let (least, gained_at) = self.least_backlog.entry(generation).or_default();
+            if backlog < *least || gained_at.is_none() {
+                (*gained_at, *least) = ((backlog < *least).then_some(cx.now), backlog);
+            }
         }
         if unfinished > self.furthest && unfinished >= self.next {
             self.winners.push_front(generation);
@@ -179,6 +187,11 @@ impl Announcer {
     /// When a generation was last heard to complete an epoch, if it has been.
     pub fn advanced_at(&self, generation: Generation) -> Option<Duration> {
         self.advanced_at.get(&generation).copied()
+    }
+
+    /// When its backlog last reached a new low. That cannot go on for ever.
+    pub fn gained_at(&self, generation: Generation) -> Option<Duration> {
+        self.least_backlog.get(&generation)?.1
     }
 
     /// Whether a generation is late with its oldest epoch. While clients wait for that, it has the

@@ -3,13 +3,16 @@
 //!
 //! Every member does this at once, and whatever they ask for beyond what the network can carry only
 //! waits in its queues. While another replica serves the clients, it reads only between epochs.
+//!
+//! Its reads also take time from the members of every other replica. So while an older one is catching up, it
+//! reads nothing, since it could only get there later.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tidewater_ledger::{BlobId, Checkpoint, Chunk, Cut, Ticket};
-use tidewater_progress::{Generation, SegmentSet, WorkerId};
+use tidewater_ledger::{BlobId, Checkpoint, Chunk, Cut, GenerationRecord, Ticket};
+use tidewater_progress::{Epoch, Generation, SegmentSet, WorkerId};
 
 use super::budget::Budget;
 use super::load_order::{LoadOrder, Wanted};
@@ -28,7 +31,7 @@ const MAX_BLOBS_IF_COVERED: usize = 4;
 /// How much a restore may get in the way.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Haste {
-    /// An older replica is restoring, and comes first.
+    /// An older replica is restoring or catching up, and comes first.
     Second,
     /// Another generation is serving the clients. If a checkpoint waits for this one, it may keep such a
     /// queue outside the idle window.
@@ -37,8 +40,17 @@ pub(crate) enum Haste {
     Awaited(Duration),
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    New,
+    /// It has let an older replica go first, and has nothing yet.
+    Waiting,
+    Begun,
+}
+
 pub(crate) struct Restorer {
     began_at: Duration,
+    stage: Stage,
     cut: Option<Cut>,
     /// The workers that may yet turn out to have survived, each with all its chunks.
     undecided: BTreeMap<WorkerId, Vec<Chunk>>,
@@ -60,7 +72,19 @@ impl Restorer {
         let (cut, undecided) =
             (base.map(Checkpoint::cut), workers.iter().map(with_chunks).collect());
         let (began_at, may_divide) = (cx.now, base.is_some_and(Checkpoint::is_increment));
-        Restorer { began_at, cut, undecided, order, may_divide, reading, held, skipped, budget }
+        let stage = Stage::New;
+        Restorer {
+            began_at,
+            stage,
+            cut,
+            undecided,
+            order,
+            may_divide,
+            reading,
+            held,
+            skipped,
+            budget,
+        }
     }
 
     /// Takes what `survivors` have, and plans to load the rest. Workers that are `on_their_way` to the
@@ -82,6 +106,7 @@ impl Restorer {
             if let Source::Memory(state) = source {
                 chunks.retain(|chunk| Some(chunk.epoch) > state.cut());
                 handle.engine.adopt(state);
+                self.stage = Stage::Begun;
             }
             wanted.extend(chunks.iter().map(|&chunk| (worker, chunk)));
             false
@@ -105,19 +130,47 @@ impl Restorer {
         queue: Option<Duration>,
     ) -> Haste {
         // An older replica is no substitute for the one that is to save a closed epoch.
-        let is_to_save =
-            cx.state().checkpoints().closed_cut().is_some_and(|it| it.generation == generation);
+        let saver = cx.state().checkpoints().closed_cut().map(|it| it.generation);
+        let is_to_save = saver == Some(generation);
         // One that has completed an epoch has restored. If it has since stopped, it may be frozen.
         let has_stopped =
             |other| announcer.advanced_at(other).is_some_and(|at| cx.now > at + CHECKUP_PATIENCE);
-        let mut older = cx.generations().filter(|it| it.generation < generation);
-        let is_second =
-            !is_to_save && older.any(|it| !has_stopped(it.generation) && !cx.lacks_a_member(it));
-        match announcer.is_covered(cx, generation) {
-            true => Haste::Background(queue.filter(|_| is_to_save)),
-            false if is_second && cx.now < self.began_at + HEAD_START => Haste::Second,
-            false => Haste::Awaited(LONGEST_QUEUE),
+        let older = cx.generations().filter(|it| {
+            !is_to_save
+                && it.generation < generation
+                && !has_stopped(it.generation)
+                && !cx.lacks_a_member(it)
+        });
+        // Only for one that has computed beyond where this one begins.
+        let first = self.cut.map_or(Epoch(0), |cut| cut.epoch.next());
+        let gained_at = |it: &GenerationRecord| {
+            let is_ahead = announcer.unfinished_in(it) > first;
+            is_ahead.then(|| announcer.gained_at(it.generation))
+        };
+        let is_recent = |at: Duration| cx.now < at + HEAD_START;
+        let gained_at = older.map(gained_at).max();
+        let is_gaining = gained_at.flatten().flatten().is_some_and(is_recent);
+        match (announcer.is_covered(cx, generation), gained_at) {
+            // It is saving its backlog, after which this restore [is outdated](Self::is_outdated).
+            (true, _) if is_gaining && self.is_waiting() && saver.is_some() => Haste::Second,
+            (true, _) => Haste::Background(queue.filter(|_| is_to_save)),
+            (false, Some(_)) if is_gaining || is_recent(self.began_at) => Haste::Second,
+            // It does not gain, but is still the one that clients wait for.
+            (false, Some(Some(_))) => Haste::Background(None),
+            (false, _) => Haste::Awaited(LONGEST_QUEUE),
         }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.stage == Stage::Waiting
+    }
+
+    /// Whether it has waited for another replica, which now serves the clients, and has sealed a later checkpoint
+    /// meanwhile. To start again from that costs nothing yet, and shortens the replay.
+    pub fn is_outdated(&self, cx: &Context, generation: Generation, announcer: &Announcer) -> bool {
+        self.is_waiting()
+            && announcer.is_covered(cx, generation)
+            && cx.state().checkpoint().map(Checkpoint::cut) != self.cut
     }
 
     /// Starts as many reads as the budget has room for.
@@ -128,6 +181,10 @@ impl Restorer {
         announcer: &Announcer,
         haste: Haste,
     ) {
+        self.stage = match haste {
+            Haste::Second if self.stage != Stage::Begun => Stage::Waiting,
+            _ => Stage::Begun,
+        };
         let (time, max_blobs) = match haste {
             Haste::Second => return,
             Haste::Background(queue) => (

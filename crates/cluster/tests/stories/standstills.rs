@@ -1,10 +1,11 @@
 //! Every replica loses a member at once, so that clients wait for the first to be mended.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::time::Duration;
 
 use tidewater_cluster::Config;
-use tidewater_progress::Generation;
+use tidewater_progress::{Epoch, Generation};
 
 use crate::world::World;
 use crate::{job, seconds};
@@ -31,7 +32,7 @@ struct Story {
 
 impl Story {
     fn begin(worker_mib: u64) -> Story {
-        let mut world = World::running(job::keeping_cargo(), NODES, three_replicas);
+        let mut world = World::running(job::doing_chores_at_once(), NODES, three_replicas);
         world.worker_bytes = worker_mib * MIB;
         let leader = world.leader(0);
         // So that every worker has something to fetch.
@@ -68,6 +69,27 @@ impl Story {
     fn holdings(&self) -> BTreeMap<u32, BTreeSet<usize>> {
         let record = self.world.node(self.leader).ledger().state().generation(self.owner).unwrap();
         record.members.iter().map(|it| (it.node.0, self.world.workers_of(it.node.0))).collect()
+    }
+
+    /// Sends an epoch for each of these. The owner's members take about 0.4 s over one, times their `slowness`.
+    fn send_chores(&mut self, sequences: Range<u64>, slowness: u64) -> Epoch {
+        self.held.keys().for_each(|&node| self.world.share_one_core(node, slowness));
+        let send = |chore| {
+            self.world.request(self.leader, |node, now| node.submit(chore, now)).unwrap();
+            self.world.send_epoch(self.leader)
+        };
+        sequences.map(job::chore).map(send).last().unwrap()
+    }
+
+    /// Soon another replica hides the loss of the owner.
+    fn expect_a_standby(mut self) {
+        self.held.keys().for_each(|&node| self.world.share_one_core(node, 1));
+        self.world.finish_epochs(self.leader, 2);
+        self.world.run_for(seconds(5));
+        self.holdings().keys().take(1).for_each(|&node| self.world.pause(node, true));
+        let began = self.world.now;
+        self.world.finish_epochs(self.leader, 1);
+        assert!(self.world.now < began + seconds(2), "no other replica was ready");
     }
 
     /// Each member that has workers which it did not have at first, and how many.
@@ -145,4 +167,34 @@ fn members_with_little_memory_to_spare_keep_to_even_shares() {
     assert_eq!(story.fetchers_within(seconds(2)), BTreeSet::new());
     story.world.finish_epochs(story.leader, 1);
     assert_eq!(Vec::from_iter(story.gains().into_values()), [4]);
+}
+
+#[test]
+fn other_replicas_fetch_nothing_for_as_long_as_the_first_gains_on_its_backlog() {
+    let mut story = Story::begin(0);
+    let (leader, began) = (story.leader, story.world.now);
+    story.pause_victims(true);
+    let last = story.send_chores(0..12, 7);
+    while story.world.node(leader).ledger().state().unannounced().next() < last {
+        assert!(story.world.now < began + seconds(120));
+        let fetchers = story.fetchers_within(seconds(1));
+        assert!(fetchers.iter().all(|it| it % 3 == story.owner), "{fetchers:?} are in its way");
+    }
+    assert!(story.world.now > began + seconds(30), "the story is too short");
+    story.expect_a_standby();
+}
+
+#[test]
+fn replicas_that_have_waited_for_the_first_start_from_its_newest_checkpoint() {
+    let mut story = Story::begin(0);
+    let before = story.world.node(story.leader).ledger().state().first_epoch();
+    story.pause_victims(true);
+    story.send_chores(0..2, 3);
+    story.world.run_for(seconds(3));
+    story.send_chores(2..6, 3);
+    story.world.run_for(seconds(15));
+    let generations = story.world.node(story.leader).status().generations;
+    let mut others = generations.iter().filter(|it| it.replica != story.owner);
+    assert!(others.all(|it| it.first_epoch > before), "they replay all of it: {generations:?}");
+    story.expect_a_standby();
 }
