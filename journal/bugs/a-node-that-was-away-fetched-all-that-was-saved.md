@@ -30,3 +30,8 @@ log. So does one that restarts again after it has stored anything new, as far as
 **Tests.** `nodes_that_were_only_away_rebuild_nothing_and_every_majority_can_still_read_everything`,
 `another_minority_can_be_lost_at_any_stage_of_a_return`, and
 `the_holders_can_then_lose_their_disks_one_minority_after_another`. Each tries all ways back.
+
+**A check of the simulator was replaced.** It wanted a node to rebuild every fragment that a fault had deleted, and two
+seeds of 360 then failed. No node can tell such a fragment from one that it has missed, if no descriptor names it. So
+those are now excused, above five nodes. In return, whenever a node counts as rebuilt, the simulator checks on the disks
+themselves that every majority can read every blob.

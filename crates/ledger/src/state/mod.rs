@@ -720,7 +720,7 @@ impl State {
     }
 
     /// Whether the descriptor of a live `blob` may have named `node` as a holder.
-    pub(crate) fn may_count_on(&self, node: NodeId, blob: BlobId) -> bool {
+    pub fn may_count_on(&self, node: NodeId, blob: BlobId) -> bool {
         self.sections.reliance.may_count_on(node, blob)
     }
 

@@ -35,6 +35,9 @@ pub struct Audit {
     outlines: BTreeMap<u64, Outline>,
     /// The blobs of the latest of those, and how many fragments each needs.
     blobs: BTreeMap<BlobId, u32>,
+    /// Each blob with the nodes, of over five, that its descriptor was sure not to name. Such a node cannot tell a
+    /// fragment that was deleted from one that it has missed, and need rebuild neither.
+    uncounted: BTreeSet<(BlobId, NodeId)>,
     /// The voters for which those blobs were checked.
     voters: Vec<NodeId>,
     terms: BTreeSet<u64>,
@@ -113,6 +116,10 @@ impl Audit {
         let (before, after) = (self.latest(), Outline::of(state, world.scenario.config.replicas));
         self.outlines.insert(state.applied(), after);
         let mut checked = std::mem::replace(&mut self.blobs, state.fragments_needed().collect());
+        let added = self.blobs.keys().filter(|blob| !checked.contains_key(blob));
+        let nodes = || state.membership().nodes().filter(|_| state.membership().voter_count() > 5);
+        let pairs = added.flat_map(|&blob| nodes().map(move |node| (blob, node)));
+        self.uncounted.extend(pairs.filter(|&(blob, node)| !state.may_count_on(node, blob)));
         let has_unreadable = state.unreadable_blobs() > 0;
         world.coverage.add("entries with unreadable data", has_unreadable.into());
         count_progress(world, id, before, after);
@@ -172,7 +179,7 @@ impl Outline {
 
 /// A node whose disk was damaged counts as failed until its log and fragments are rebuilt. Returns
 /// whether that has just happened.
-pub fn note_if_rebuilt(world: &mut World, id: NodeId) -> Result<bool, Violation> {
+pub fn note_if_rebuilt(audit: &Audit, world: &mut World, id: NodeId) -> Result<bool, Violation> {
     let (disk, ledger) = (&world.machines[id.index()].disk, world.node(id).ledger());
     let is_rebuilt = disk.damage.is_some()
         && !world.machines[id.index()].is_resumed
@@ -180,12 +187,15 @@ pub fn note_if_rebuilt(world: &mut World, id: NodeId) -> Result<bool, Violation>
         && ledger.statistics().missing_fragments == 0
         && disk.is_settled();
     if is_rebuilt {
-        let lacked = ledger.state().fragments_needed().find(|it| disk.lacks_deleted(it.0));
+        let is_owed = |blob| !audit.uncounted.contains(&(blob, id));
+        let lacked =
+            ledger.state().fragments_needed().find(|it| disk.lacks_deleted(it.0) && is_owed(it.0));
         Durability
             .require(lacked.is_none(), || format!("node {id} is whole without {lacked:?}"))?;
         world.machines[id.index()].disk.damage = None;
         world.coverage.count("disks rebuilt");
         world.log(format_args!("node {id} has rebuilt its disk"));
+        audit.check_disks(world)?;
     }
     Ok(is_rebuilt)
 }

@@ -383,7 +383,7 @@ impl Simulation {
         if audit.note_if_elected(world, id) {
             nemesis.notice(world, Moment::Elected, id);
         }
-        if note_if_rebuilt(world, id)? {
+        if note_if_rebuilt(audit, world, id)? {
             nemesis.notice(world, Moment::Rebuilt, id);
         }
         let is_furthest = audit.compare_ledger(world, id)?;
