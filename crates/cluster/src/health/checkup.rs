@@ -38,7 +38,8 @@ const BALLAST_BYTES: usize = 192 << 10;
 const SLOW_FACTOR: u32 = 10;
 /// How many times a byte of input may cross one link: as an upload, as fragments and as records.
 const CROSSINGS: usize = 6;
-/// Links are tested only if twice as many bytes are waiting as that would add, for up to so many nodes.
+/// Unless a bare checkup stands out, links are tested only if twice as many bytes are waiting as that would add, for
+/// up to so many nodes.
 const WAITING_BYTES_PER_NODE: usize = 4 * BALLAST_BYTES;
 const MOST_NODES_PAID_FOR: usize = 16;
 /// Checkups take at most one part in so many of their giver's link.
@@ -73,6 +74,8 @@ pub(crate) struct Checkups {
     /// Whether checkups carry ballast, and whether load could explain a slow link, as of the last tick.
     tests_links: bool,
     is_load: bool,
+    /// Whether any checkup has stood out since the epoch became overdue.
+    suspects_a_link: bool,
     /// When ballast was last sent, and the least that any has taken. The ballast itself can fill a link, and so end
     /// the tests for a moment. This outlasts that, which the records' times do not.
     ballast: (Duration, Option<Duration>),
@@ -173,13 +176,16 @@ impl Checkups {
         self.records.retain(|node, _| nodes.binary_search(node).is_ok());
         if nodes.len() <= majority {
             self.records.clear();
-            (self.unanswered, self.ballast.1) = (0, None);
+            (self.unanswered, self.ballast.1, self.suspects_a_link) = (0, None, false);
             self.began_at = cx.now;
             return;
         }
         nodes.into_iter().for_each(|node| _ = self.records.entry(node).or_default());
         let (waiting, tested) = (waiting_bytes(cx), self.records.len().min(MOST_NODES_PAID_FOR));
-        let tests_links = round_trip < SLOW_CHECKUP && waiting >= tested * WAITING_BYTES_PER_NODE;
+        // A slow minority lengthens this node's round trips too, now and then, and must not end its own test.
+        let tests_links = self.records.values().any(|it| it.slow.is_some())
+            || (round_trip < SLOW_CHECKUP
+                && (self.suspects_a_link || waiting >= tested * WAITING_BYTES_PER_NODE));
         // Times with and without ballast cannot be compared.
         if !std::mem::replace(&mut self.tests_links, tests_links) && tests_links {
             self.records.values_mut().for_each(|record| record.took = [None; 2]);
@@ -190,8 +196,9 @@ impl Checkups {
         times.sort_unstable();
         let Some(&usual) = times.get(majority - 1) else { return };
         for record in self.records.values_mut() {
-            let is_slow = tests_links && record.latest(cx.now) > SLOW_FACTOR * usual + SLOW_CHECKUP;
-            record.slow = is_slow.then(|| record.slow.unwrap_or((cx.now, 0)));
+            let is_slow = record.latest(cx.now) > SLOW_FACTOR * usual + SLOW_CHECKUP;
+            self.suspects_a_link |= is_slow;
+            record.slow = (is_slow && tests_links).then(|| record.slow.unwrap_or((cx.now, 0)));
         }
         let has_sound_majority = self.has_sound_majority(cx, majority);
         let time_to_carry =

@@ -50,6 +50,26 @@ fn two_nodes_of_five_on_thin_links_lose_their_workers_even_if_one_leads() {
     }
 }
 
+/// Little input is waiting, and the thin nodes' late answers are half of the leader's round trips.
+#[test]
+fn nor_do_they_hold_up_a_replay_behind_long_queues() {
+    let (mut world, [leader, one, other, restarted, _]) = carrying_freight();
+    for batch in (0..8).map(|sequence| job::freight(3, sequence)) {
+        world.request(leader, |node, now| node.submit(batch, now)).unwrap();
+        world.finish_epochs(leader, 1);
+    }
+    for (node, listens_every) in [(one, 370), (other, 410)] {
+        world.cap_downlink(node, 1);
+        world.slow_down(node, 1, listens_every);
+    }
+    world.start(restarted);
+    world.run_for(seconds(1));
+    let epoch = world.send_epoch(leader);
+    let took = time_to_announce(&mut world, leader, epoch);
+    assert!(took < seconds(25), "a sound majority waited for {took:?}");
+    assert!(world.members(leader).iter().all(|node| ![one, other].contains(node)));
+}
+
 #[test]
 fn thin_links_that_a_majority_shares_cost_no_generation_and_no_election() {
     for first_thin in [0, 2] {

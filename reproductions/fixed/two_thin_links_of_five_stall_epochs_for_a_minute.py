@@ -1,12 +1,10 @@
 # Runs only when named.
 # Needs nft.
-# Racy: in one run of seven, both thin nodes lost their workers in time.
 """Two followers of five come to receive only 1 Mbit/s, through queues that are long enough to lose next to nothing.
 Producers send 9,000 links a second to the other three, which are sound, and a majority.
 
-One of the two loses its workers, but the other keeps them, and must restore and replay over its link. Closed epochs
-wait for about a minute, and input is refused for longer. The control cuts the two off altogether. With --one, only one
-node has a thin link, which also passes.
+Both must lose their workers, or one would restore and replay over its link for about a minute. The control cuts the
+two off altogether. With --one, only one node has a thin link.
 """
 
 import itertools
