@@ -9,7 +9,7 @@ case breaks P28.
 | The node's way to the leader | Refused before | Now |
 |---|--:|--:|
 | Its own link loses 30 to 60%, and a third node reaches both | 16 to 67% | None |
-| Its own link is cut, and that to the only third node loses 15% | Nearly all | The same |
+| Its own link is cut, and that to the only third node loses 15% | Nearly all | 7 of 60 |
 | It passes through two other nodes | All | The same |
 
 **Cause.** A [detour](node-cut-off-from-the-leader-serves-nothing.md) ended at any answer to a ping, and a lossy
@@ -37,9 +37,11 @@ three that follow it.
 
 **Still open.** In both cases the node reaches no majority by sound links.
 
-- `known_bug_a_node_whose_only_way_to_the_leader_has_a_lossy_link_serves_nothing`. We tried letting detours take poor
-  links. That cut the refusals in a minute from 60 to 7, but did not end them, and nothing would then prefer a sound way
-  to a poor one. It was taken out.
+- `known_bug_a_node_whose_only_way_to_the_leader_has_a_lossy_link_refuses_at_times`. A first attempt let detours take
+  poor links, and was taken out because nothing then preferred a sound way. Now a seeker takes a poor link of its own
+  only once it has found no other way for a failure timeout, and goes on looking:
+  `a_lossy_detour_is_taken_until_there_is_a_sound_one`. That cuts the refusals in a minute from 60 to 7, and does not
+  end them. A poor link between the middle node and the leader is still not taken.
 - `known_bug_a_node_that_reaches_the_leader_only_through_two_others_serves_nothing`. The middle node cannot just use its
   own detour. A relay passes on only what comes from the sender itself, since the far end takes its word for who that
   was, and for the hellos that expose a resumed machine. A second relay would change that protocol, and was not tried.

@@ -74,8 +74,7 @@ impl Detours {
     }
 
     fn send_round(&mut self, cx: &mut Context, is_left_out: bool) {
-        let mut neighbours = Neighbourhood::of(cx).neighbours();
-        neighbours.retain(|&node| !cx.ledger.is_poorly_linked(node));
+        let neighbours = Neighbourhood::of(cx).neighbours();
         self.rounds += 1;
         let Some(&next) = neighbours.get(self.rounds % neighbours.len().max(1)) else { return };
         if is_left_out && cx.ledger.leader().is_none() {
@@ -83,9 +82,18 @@ impl Detours {
         }
         for (&node, search) in &self.searches {
             cx.send(node, Body::Ping { sent_micros: None });
-            let via = search.way(cx.now, cx.timings.heartbeat_overdue).unwrap_or(next);
-            if via != node && cx.now >= search.since + cx.config.failure_timeout {
-                say_hello(cx, node, via, false);
+            let timeout = cx.config.failure_timeout;
+            let found = search.way(cx.now, timeout).filter(|&it| cx.ledger.is_poorly_linked(it));
+            let found = found.or(search.way(cx.now, cx.timings.heartbeat_overdue));
+            // A poor link is the last resort, and a sound way is still sought meanwhile.
+            let is_worth_trying = match found {
+                Some(via) => cx.ledger.is_poorly_linked(via) && !cx.ledger.is_poorly_linked(next),
+                None => !cx.ledger.is_poorly_linked(next) || cx.now >= search.since + 2 * timeout,
+            };
+            for via in found.into_iter().chain(is_worth_trying.then_some(next)) {
+                if via != node && cx.now >= search.since + timeout {
+                    say_hello(cx, node, via, false);
+                }
             }
         }
     }
@@ -126,9 +134,10 @@ impl Detours {
             Detour::Leads(leader) if leader.0 < MAX_NODES => self.named_leader = Some(leader),
             Detour::Leads(_) => {}
             // The far end takes this node's word for who sent it.
-            Detour::Hello { from, to, .. } if from == via => {
-                // Losses on such a link would be held against this node, however sound it is.
-                let is_poor = [from, to].into_iter().any(|it| cx.ledger.is_poorly_linked(it));
+            Detour::Hello { from, to, is_reply, .. } if from == via => {
+                // Losses on such a link would be held against this node, however sound it is. Only the seeker can
+                // know that there is no other way.
+                let is_poor = cx.ledger.is_poorly_linked(if is_reply { from } else { to });
                 if to != cx.node() && cx.state().membership().contains(to) && !is_poor {
                     router.note_hello(via, from, to);
                     cx.send(to, Body::Detour(message));
@@ -140,7 +149,12 @@ impl Detours {
                     return;
                 }
                 router.note_hello(via, from, to);
-                if is_reply && !self.searches.contains_key(&from) {
+                let is_worse = |search: &Search| {
+                    let way = search.way(cx.now, cx.timings.heartbeat_overdue);
+                    cx.ledger.is_poorly_linked(via)
+                        && way.is_some_and(|it| !cx.ledger.is_poorly_linked(it))
+                };
+                if is_reply && self.searches.get(&from).is_none_or(is_worse) {
                     return;
                 }
                 // Two followers' ledgers do without each other, and their fragments would load the relay.

@@ -254,13 +254,28 @@ fn known_bug_a_node_that_reaches_the_leader_only_through_two_others_serves_nothi
 
 #[test]
 #[should_panic(expected = "it did not serve")]
-fn known_bug_a_node_whose_only_way_to_the_leader_has_a_lossy_link_serves_nothing() {
+fn known_bug_a_node_whose_only_way_to_the_leader_has_a_lossy_link_refuses_at_times() {
     let (mut world, [leader, middle, node]) = with_an_epoch(|_| {});
     cut(&mut world, node, leader);
     world.spoil_link(node, middle, Flaw::Loses(15));
     world.run_for(seconds(30));
     assert_eq!(refusals(&mut world, middle), 0);
     assert_eq!(refusals(&mut world, node), 0, "it did not serve");
+}
+
+#[test]
+fn a_lossy_detour_is_taken_until_there_is_a_sound_one() {
+    let (mut world, [leader, lossy, sound, other, node]) = with_an_epoch(|_| {});
+    [leader, sound, other].into_iter().for_each(|it| cut(&mut world, node, it));
+    world.spoil_link(node, lossy, Flaw::Loses(15));
+    world.run_for(seconds(30));
+    assert_eq!(refusals(&mut world, lossy), 0);
+    let refused = refusals(&mut world, node);
+    assert!(refused <= 20, "{refused} of about 60 were refused");
+
+    world.cuts.retain(|&link| link != (node, sound) && link != (sound, node));
+    world.run_for(seconds(30));
+    assert_eq!(refusals(&mut world, node), 0);
 }
 
 /// Its replica stops, and the other has only half of the nodes.
