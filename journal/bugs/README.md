@@ -123,6 +123,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-replaced-leader-passed-for-lost-records](a-replaced-leader-passed-for-lost-records.md) | A replaced Kafka leader passed for lost records |
 | [a-restore-by-time-stopped-at-a-leap](a-restore-by-time-stopped-at-a-leap.md) | A restore by time stopped at a leap that had been set back |
 | [a-resumed-load-applied-an-extract](a-resumed-load-applied-an-extract.md) | A resumed load applied an extract that had joined its folder |
+| [a-return-left-a-salvage-too-few-fragments](a-return-left-a-salvage-too-few-fragments.md) | A return left a salvage too few fragments |
 | [a-revoked-token-read-from-a-cut-off-node](a-revoked-token-read-from-a-cut-off-node.md) | A revoked token from `init` could read from a node that was cut off |
 | [a-revoked-token-read-metrics](a-revoked-token-read-metrics.md) | A node that had missed a revocation served its metrics to that token |
 | [a-revoked-tokens-waiting-reads-stayed-open](a-revoked-tokens-waiting-reads-stayed-open.md) | A revoked token's waiting reads stayed open |

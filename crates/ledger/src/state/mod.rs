@@ -719,9 +719,14 @@ impl State {
         self.lifetimes.expiry(blob)
     }
 
-    /// Whether the descriptor of a live `blob` may have named `node` as a holder.
-    pub fn may_count_on(&self, node: NodeId, blob: BlobId) -> bool {
-        self.sections.reliance.may_count_on(node, blob)
+    /// The blobs of the sealed and the pending checkpoint, under their first names.
+    pub fn chunk_blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.checkpoint().into_iter().chain(self.pending_checkpoint()).flat_map(Checkpoint::blobs)
+    }
+
+    /// Whether `node` may do without one of those.
+    pub fn excuses(&self, node: NodeId, chunk: BlobId) -> bool {
+        self.sections.reliance.excuses(node, chunk)
     }
 
     pub(crate) fn catalog(&self) -> &Catalog {

@@ -49,10 +49,6 @@ pub(crate) fn apply(
         transition.change_checkpoints(Checkpoints::plan_for_bulk_load);
         transition.change_checkpoints(Checkpoints::make_full_if_needed);
     }
-    if transition.state.format >= RELIANCE_SINCE_FORMAT {
-        let (ids, state) = (transition.state.membership().ids(), &mut *transition.state);
-        state.sections.reliance.follow(&transition.changes.claimed, ids, &state.catalog);
-    }
     if transition.state.backups.is_any_running() {
         transition.follow_backups(data);
     }
@@ -679,6 +675,11 @@ impl Transition<'_> {
                 self.state.open_epoch(),
             )
         });
+        if added.as_ref().is_ok_and(|&it| it > 0) && self.state.format >= RELIANCE_SINCE_FORMAT {
+            let State { sections, members, catalog, .. } = &mut *self.state;
+            sections.reliance.add(descriptor, members.membership(), catalog);
+            self.changes.chunks.push(descriptor.blob);
+        }
         let result = added.map(|added| (0..added).for_each(|_| self.refer_to(descriptor)));
         self.state.catalog.release_if_unused(descriptor.blob, self.changes);
         result

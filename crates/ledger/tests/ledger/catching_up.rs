@@ -17,7 +17,7 @@ fn log_bytes(bytes: usize) -> impl FnOnce(&mut Ledger, Duration) -> Ticket {
     move |ledger, now| ledger.summarize_checkpoint(cut, 1, Bytes::from(vec![0; bytes]), now)
 }
 
-fn grow_the_log(world: &mut World, leader: usize, entries: usize, bytes: usize) {
+pub fn grow_the_log(world: &mut World, leader: usize, entries: usize, bytes: usize) {
     (0..entries).for_each(|_| _ = world.call(leader, log_bytes(bytes)));
 }
 
@@ -179,93 +179,4 @@ fn a_node_that_returns_is_not_counted_on_until_it_has_caught_up_unless_it_is_nee
     world.settle();
     world.run_until("catching up", |it| away.iter().all(|&node| has_caught_up(it, node, leader)));
     assert_eq!(world.ledger(leader).term(), term);
-}
-
-/// Of nine nodes, the largest minority was away while the rest stored 40 batches, and has just come back.
-fn at_a_return((snapshot_every, restarts): (u64, bool)) -> (World, Vec<usize>) {
-    let mut world = World::with(9, 0, |config| config.snapshot_every = snapshot_every);
-    let order = world.leader_first();
-    let (leader, away) = (order[0], order[5..].to_vec());
-    world.submit(leader, batch(0, None)).unwrap();
-    world.run_for(seconds(1));
-    world.isolate(&away);
-    world.run_for(seconds(2));
-    (1..=40).for_each(|it| assert_eq!(world.submit(leader, batch(it, None)), acknowledged(0)));
-    grow_the_log(&mut world, leader, 8, 16 << 10);
-    world.run_for(seconds(30));
-    world.cuts.clear();
-    away.iter().filter(|_| restarts).for_each(|&node| world.start(node));
-    (world, order)
-}
-
-/// The same once it is whole.
-fn after_an_absence(way: (u64, bool)) -> (World, Vec<usize>) {
-    let (mut world, order) = at_a_return(way);
-    world.settle();
-    world.run_for(seconds(20));
-    assert!(order[5..].iter().all(|&node| world.ledger(node).is_whole()));
-    (world, order)
-}
-
-fn rebuilt_by(world: &World, nodes: &[usize]) -> u64 {
-    nodes.iter().map(|&node| world.ledger(node).statistics().repaired).sum()
-}
-
-/// How often there is a snapshot, and whether the nodes restart.
-const WAYS_BACK: [(u64, bool); 4] =
-    [(u64::MAX / 4, false), (u64::MAX / 4, true), (32, false), (32, true)];
-
-#[test]
-fn nodes_that_were_only_away_rebuild_nothing_and_every_majority_can_still_read_everything() {
-    for (survivor, way) in (0..5).flat_map(|it| WAYS_BACK.map(|way| (it, way))) {
-        let (mut world, order) = after_an_absence(way);
-        assert_eq!(rebuilt_by(&world, &order[5..]), 0, "{way:?}");
-        (0..5).filter(|&it| it != survivor).for_each(|it| world.kill(order[it]));
-        world.settle();
-        assert_eq!(world.read_everything(order[8]).len(), 41);
-    }
-}
-
-#[test]
-fn another_minority_can_be_lost_at_any_stage_of_a_return() {
-    for (stage, way) in
-        [0, 5, 20, 80, 300, 1200].into_iter().flat_map(|it| WAYS_BACK.map(|way| (it, way)))
-    {
-        let (mut world, order) = at_a_return(way);
-        world.run_for(Duration::from_millis(stage));
-        order[..4].iter().for_each(|&node| world.kill(node));
-        world.settle();
-        assert_eq!(world.read_everything(order[8]).len(), 41, "{way:?} after {stage} ms");
-    }
-}
-
-#[test]
-fn the_holders_can_then_lose_their_disks_one_minority_after_another() {
-    for way in WAYS_BACK {
-        let (mut world, order) = after_an_absence(way);
-        for minority in [&order[..4], &order[4..8]] {
-            for &node in minority {
-                world.replace_disk(node, MemoryDisk::default());
-                world.start(node);
-            }
-            world.run_until("the rebuilding", |it| {
-                minority.iter().all(|&node| it.ledger(node).is_whole())
-            });
-        }
-        order[..4].iter().for_each(|&node| world.kill(node));
-        world.settle();
-        assert_eq!(world.read_everything(order[8]).len(), 41);
-    }
-}
-
-/// See `journal/bugs/a-node-that-was-away-fetched-all-that-was-saved.md`.
-#[test]
-#[should_panic(expected = "needless rebuilds")]
-fn known_bug_a_node_that_restarts_again_after_its_return_rebuilds_what_nothing_counts_on() {
-    let (mut world, order) = after_an_absence((32, true));
-    (41..=120).for_each(|it| assert_eq!(world.submit(order[0], batch(it, None)), acknowledged(0)));
-    order[5..].iter().for_each(|&node| world.start(node));
-    world.settle();
-    world.run_for(seconds(20));
-    assert_eq!(rebuilt_by(&world, &order[5..]), 0, "needless rebuilds");
 }

@@ -1,5 +1,6 @@
 //! The ledger's promises, told as stories about a simulated cluster.
 
+mod absences;
 mod backups;
 mod batches;
 mod catching_up;

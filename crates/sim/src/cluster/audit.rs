@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_cluster::ledger::{BlobId, Cut, State};
+use tidewater_cluster::ledger::{BlobId, Cut, State, Urgency, fragments_needed};
 use tidewater_cluster::{ClusterId, NodeId};
 use tidewater_dataflow::{Epoch, Generation};
 
@@ -35,9 +35,9 @@ pub struct Audit {
     outlines: BTreeMap<u64, Outline>,
     /// The blobs of the latest of those, and how many fragments each needs.
     blobs: BTreeMap<BlobId, u32>,
-    /// Each blob with the nodes, of over five, that its descriptor was sure not to name. Such a node cannot tell a
-    /// fragment that was deleted from one that it has missed, and need rebuild neither.
-    uncounted: BTreeSet<(BlobId, NodeId)>,
+    /// Each chunk with the nodes that the ledger has excused from it. Such a node cannot tell a fragment that was
+    /// deleted from one that it has missed. Each node asserts that it is excused by no descriptor that names it.
+    excused: BTreeSet<(BlobId, NodeId)>,
     /// The voters for which those blobs were checked.
     voters: Vec<NodeId>,
     terms: BTreeSet<u64>,
@@ -116,13 +116,17 @@ impl Audit {
         let (before, after) = (self.latest(), Outline::of(state, world.scenario.config.replicas));
         self.outlines.insert(state.applied(), after);
         let mut checked = std::mem::replace(&mut self.blobs, state.fragments_needed().collect());
-        let added = self.blobs.keys().filter(|blob| !checked.contains_key(blob));
-        let nodes = || state.membership().nodes().filter(|_| state.membership().voter_count() > 5);
-        let pairs = added.flat_map(|&blob| nodes().map(move |node| (blob, node)));
-        self.uncounted.extend(pairs.filter(|&(blob, node)| !state.may_count_on(node, blob)));
+        for chunk in state.chunk_blobs().filter(|blob| !checked.contains_key(blob)) {
+            let excused = state.membership().nodes().filter(|&node| state.excuses(node, chunk));
+            self.excused.extend(excused.map(|node| (chunk, node)));
+        }
         let has_unreadable = state.unreadable_blobs() > 0;
         world.coverage.add("entries with unreadable data", has_unreadable.into());
         count_progress(world, id, before, after);
+        let mut new = self.blobs.iter().filter(|(blob, _)| !checked.contains_key(blob));
+        if !world.members.is_changing() && self.voters == world.members.voters() {
+            new.try_for_each(|(&blob, &needed)| self.check_excuses(world, blob, needed))?;
+        }
         if self.voters != world.members.voters() {
             self.voters = world.members.voters().to_vec();
             checked.clear();
@@ -135,6 +139,16 @@ impl Audit {
     /// Checks every blob that the ledger refers to.
     pub fn check_disks(&self, world: &World) -> Verdict {
         self.blobs.iter().try_for_each(|(&blob, &needed)| check_blob(world, blob, needed))
+    }
+
+    /// Checks that so few nodes have been excused from each blob that a salvage needs no more disks than promised.
+    fn check_excuses(&self, world: &World, blob: BlobId, needed: u32) -> Verdict {
+        let excused = self.excused.range((blob, NodeId(0))..).take_while(|it| it.0 == blob).count();
+        let nodes = world.members.voters().len() as u32;
+        let promised = fragments_needed(nodes, nodes, Urgency::Bulk).unwrap_or(0);
+        Durability.require(excused == 0 || excused as u32 + needed <= promised, || {
+            format!("blob {blob} needs {needed} fragments, and {excused} nodes may do without it")
+        })
     }
 
     /// Checks the first announcement of an epoch against the newest ledger that any node has.
@@ -187,7 +201,7 @@ pub fn note_if_rebuilt(audit: &Audit, world: &mut World, id: NodeId) -> Result<b
         && ledger.statistics().missing_fragments == 0
         && disk.is_settled();
     if is_rebuilt {
-        let is_owed = |blob| !audit.uncounted.contains(&(blob, id));
+        let is_owed = |blob| !audit.excused.contains(&(blob, id));
         let lacked =
             ledger.state().fragments_needed().find(|it| disk.lacks_deleted(it.0) && is_owed(it.0));
         Durability
