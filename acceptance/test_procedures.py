@@ -85,7 +85,7 @@ def test_a_restore_asks_for_the_old_settings_and_resending_gives_the_old_result(
 
     timed = sites(*FLAGS, epoch_every="1s", nodes=1, empty=True)
     result_of(timed.begin_restore(url))
-    client = timed.client()
+    client = timed.trust_order().client()
     for epoch in [1, 2]:
         joined = [client.send(rows, input=name, batch_id=("desk", epoch)) for name, rows in HISTORY[epoch].items()]
         announcement = client.wait_for(max(joined))
@@ -188,7 +188,7 @@ def test_without_the_checkpoint_epochs_say_loading_and_no_clearing_comes_before_
     flags = ["--without-checkpoint", "--keep-out-of-order"]
     new, report = salvaged(sites, [old.folder / "data-0"], *flags, epoch_every="manual")
     assert report["lost_checkpoint"] and [it["input"] for it in report["missing_batches"]] == ["flags"]
-    load(new)
+    load(new.trust_order())
     client = new.client()
     resent = go_on(client)
     assert resent.digest == last.digest

@@ -36,6 +36,7 @@ pub(crate) mod owners;
 mod read_back;
 mod reliance;
 mod resending;
+pub(crate) mod resent_order;
 pub(crate) mod resizing;
 mod rollout;
 mod runs;
