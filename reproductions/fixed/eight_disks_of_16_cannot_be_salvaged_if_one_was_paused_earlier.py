@@ -32,7 +32,7 @@ with Cluster(16, "--workers", 8, "--replicas", 2, environment={"TIDEWATER_MEMORY
     try:
         for epoch in range(130):
             cluster.put(csv((random.randrange(10**6), random.randrange(10**6), 1) for _ in range(100_000)))
-            is_due = within(1, lambda: status()["checkpointing"] == epoch) is not None
+            is_due = within(1, lambda it=epoch: status()["checkpointing"] == it) is not None
             if is_due and "--control" not in sys.argv:
                 process.send_signal(signal.SIGSTOP)
             cluster.finish(epoch)

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs only when named.
-"""P183: 8 disks of 16 are enough for a salvage. Seven nodes were paused for a while, returned, and have long been ready.
+"""8 disks of 16 are enough for a salvage. Seven nodes were paused for a while, returned, and have long been ready.
 
 --control leaves the absence out. `--away N` has N nodes away, and `--later S` waits S seconds after their return.
 """
@@ -30,7 +30,10 @@ with Aged(16, "--workers", 8, "--replicas", 1, every="1s") as cluster:
     time.sleep(5)
     for it in range(400):
         cluster.put(csv([(2 * 10**9 + it, 10**9, 1)]))
-    saved = lambda: ((cluster.status() or {}).get("checkpoint") or {}).get("epoch", -1)
+
+    def saved() -> int:
+        return ((cluster.status() or {}).get("checkpoint") or {}).get("epoch", -1)
+
     for first in range(0, 1_000_000, 100_000):
         cluster.put(csv((it, it // 50 * 50, 1) for it in range(first, first + 100_000)))
     # A backup makes the cluster save a checkpoint now, and not some minutes later.
@@ -48,13 +51,11 @@ with Aged(16, "--workers", 8, "--replicas", 1, every="1s") as cluster:
     for second in range(options.later):
         cluster.put(csv([(10**9 + second, 10**9, 1)]))
         time.sleep(1)
-    status = cluster.status()
-    print(f"all ready: {cluster.is_ready()}; warning: {status['warning']}; checkpoints of epochs {first}, then {saved()}")
-    print("fragment KiB:", [sum(it.stat().st_blocks for it in cluster.data(node).rglob("*") if "frag" in str(it) or "seg" in str(it)) // 2 for node in range(16)])
+    print(f"all ready: {cluster.is_ready()}; checkpoints of epochs {first}, then {saved()}")
     for node in list(cluster.processes):
         cluster.kill(node)
     disks = away + [it for it in range(16) if it not in away][: 8 - len(away)]
     new = cluster.folder / "new"
     subprocess.run([cluster.binary, "init", new, "--nodes", "1", "--workers", "8"], check=True, capture_output=True)
     done = subprocess.run([cluster.binary, "salvage", new, *map(cluster.data, disks)], capture_output=True, text=True)
-    verdict(done.returncode == 0, f"salvage of disks {disks} gave {done.returncode}: {(done.stdout + done.stderr)[:420]!r}")
+    verdict(done.returncode == 0, f"a salvage of the disks {disks} said {(done.stdout + done.stderr)[:420]!r}")
