@@ -36,6 +36,6 @@ does one that restarts again after it has stored a new chunk, as far as the old 
 seeds of 360 then failed. No node can tell such a fragment from one that it has missed. So an excused node is now let
 off, and three checks take its place:
 
-- Each node asserts that no descriptor both names it and excuses it.
+- In the tests' builds, each node asserts that no descriptor both names it and excuses it.
 - Whenever a node counts as rebuilt, the disks themselves must let every majority read every blob.
 - No more nodes are excused from a chunk than a salvage can spare.

@@ -43,8 +43,10 @@ impl Reliance {
         let for_a_salvage = fragments_needed(nodes, nodes, Urgency::Bulk)
             .filter(|_| membership.stage() == Stage::Stable && nodes > FEW_NODES);
         let to_spare = for_a_salvage.unwrap_or(0).saturating_sub(chunk.coding.needed) as usize;
-        let (holders, mut others): (Vec<_>, Vec<_>) =
-            membership.nodes().partition(|&node| chunk.holders.contains(node));
+        // A holder may have left since it confirmed.
+        let holders = Vec::from_iter(chunk.holders.iter().filter(|it| it.0 < membership.ids()));
+        let mut others =
+            Vec::from_iter(membership.nodes().filter(|&it| !chunk.holders.contains(it)));
         // Those that have been away the longest are excused first.
         others.sort_by_key(|node| self.0[node.index()].named);
         holders.iter().for_each(|node| self.0[node.index()].named = chunk.blob.expires);
