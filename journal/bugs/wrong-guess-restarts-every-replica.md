@@ -1,6 +1,6 @@
 # A wrong guess restarts every replica
 
-**Partly fixed.** A late or lost batch no longer does. The loss of the leader, just as it closes an epoch, still can.
+**Partly fixed.** While two replicas keep up, neither a late or lost batch nor the loss of the leader does.
 
 **How it showed.** It was a known price of [starting early](../starting-early.md). In a story, the node that took an
 epoch's last batch paused for 1.3 s, and all three replicas started again. No answer was wrong, but announcements waited
@@ -19,10 +19,14 @@ equals, it is the one that saves the checkpoints.
 only while the others are slow or down. [The latency guard](../latency-guard.md) needed no higher bound for it. We have
 not measured it on real machines.
 
-**What failed.** With [a replica that never guesses](../../experiments/one-replica-never-guesses.patch), the guard's
-worst epoch on 128 slow machines took 305 ms, against a bound of 300. While the other replica was away it took 561 ms,
-against 520.
+**The loss of the leader.** A new leader may drop entries that every replica has started on. So that one replica now
+guesses nothing at all, for as long as another keeps up:
+`a_leader_that_is_lost_as_it_closes_an_epoch_leaves_one_replica_running`. It ends each epoch's input later still, by a
+commit. The guards on 128 and 250 machines hold with their bounds, also through the loss of a member.
 
-**Still open.** A new leader may drop entries that every replica has started on:
-`known_bug_a_leader_that_is_lost_as_it_closes_an_epoch_restarts_every_replica`. And if every replica has a member that
-takes input, the loss of that member can still stop all of them. Such nodes are among the first to be made spares.
+**What failed.** We first had it never guess. The guard's worst epoch on 128 slow machines then took 305 ms, against a
+bound of 300. While the other replica was away it took 561 ms, against 520.
+
+**Still open.** A replica that clients are waiting for starts on what is logged, as a lone one does. And if every
+replica has a member that takes input, the loss of that member can still stop all of them. Such nodes are among the
+first to be made spares.

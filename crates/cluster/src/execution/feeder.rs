@@ -17,6 +17,7 @@ use tidewater_progress::{Epoch, Generation, Rank};
 
 use super::guess::{Guess, Stamp};
 use super::held::Held;
+use crate::announce::Announcer;
 use crate::config::planted;
 use crate::context::{Context, Waiter};
 use crate::placement::Plan;
@@ -219,7 +220,7 @@ impl Feeder {
     pub fn feed(
         &mut self,
         cx: &Context,
-        engine: &Engine,
+        (engine, announcer): (&Engine, &Announcer),
         oldest: Epoch,
         paused_after: Option<Epoch>,
         news: &HeartbeatReply,
@@ -239,7 +240,8 @@ impl Feeder {
             };
             if is_idle && paused_after.is_none() && has_room() {
                 let mut guess = std::mem::take(&mut self.guess);
-                guess.extend(cx, engine, self.cursor, |batch| self.is_ours(batch));
+                let is_covered = announcer.is_covered(cx, self.generation);
+                guess.extend(cx, engine, (self.cursor, is_covered), |batch| self.is_ours(batch));
                 self.guess = guess;
             }
             match self.queue.front()? {

@@ -8,7 +8,8 @@
 //! A guess can be wrong only if the leader changes, or an epoch's last batch is not stored as it was
 //! forecast. Its replica must then start again. So there
 //! is none before the first checkpoint, nor while the workers may hold the last copy of anything.
-//! And of several replicas, one [abstains](abstainer) from forecasts, so that a late batch stops no announcement.
+//! And of several replicas, one [abstains](abstainer), so that a wrong guess stops no announcement. While clients
+//! wait for that one, it abstains only from forecasts.
 
 use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,7 +28,7 @@ use crate::protocol::Place;
 pub(super) struct Guess {
     /// Each batch that has been fed, and has yet to be found among the final ones, with its rows.
     batches: BTreeMap<Key, Bytes>,
-    /// Whether its generation is the one that ignores forecasts of this epoch, once that has been decided.
+    /// Whether its generation is the one that abstains in this epoch, once that has been decided.
     abstains: Option<bool>,
     /// When the input was ended, if it has been, and what the job was told of the close.
     end: Option<(Duration, Stamp)>,
@@ -74,12 +75,12 @@ impl Guess {
 
     /// Feeds what has been logged of this member's share from `next` on, as far as that is in memory. Ends
     /// the input once that is all of it, and the close has been logged too. Nothing is guessed while final
-    /// batches remain to be fed, as in a replay.
+    /// batches remain to be fed, as in a replay. The generation `is_covered` if another keeps up.
     pub fn extend(
         &mut self,
         cx: &Context,
         engine: &Engine,
-        next: Place,
+        (next, is_covered): (Place, bool),
         is_ours: impl Fn(&Batch) -> bool,
     ) {
         let Some(foreseen) = cx.ledger.foreseen_epoch(next.epoch) else { return };
@@ -91,6 +92,9 @@ impl Guess {
         }
         let is_ours_to_abstain = || abstainer(cx, next.epoch) == Some(engine.setup().generation);
         let abstains = *self.abstains.get_or_insert_with(is_ours_to_abstain);
+        if abstains && is_covered {
+            return;
+        }
         let logged = cx.ledger.foreseen().filter(|it| abstains && it.open_epoch() == next.epoch);
         let known =
             logged.and_then(|it| it.epoch(next.epoch)).map_or(usize::MAX, |it| it.batches.len());
@@ -135,7 +139,7 @@ impl Guess {
     }
 }
 
-/// The generation that ignores forecasts of `epoch`, if several are running. The loss of the leader, or of a
+/// The generation that abstains in `epoch`, if several are running. The loss of the leader, or of a
 /// node that takes input, makes the others' guesses wrong, so it should have none of those. Then it is the
 /// one that saves the checkpoints, which is seldom first anyway.
 fn abstainer(cx: &Context, epoch: Epoch) -> Option<Generation> {

@@ -243,8 +243,7 @@ fn a_last_batch_that_is_late_or_lost_leaves_one_replica_running() {
 
 /// One member of each other replica hears of the close. See `journal/bugs/wrong-guess-restarts-every-replica.md`.
 #[test]
-#[should_panic(expected = "all restarted")]
-fn known_bug_a_leader_that_is_lost_as_it_closes_an_epoch_restarts_every_replica() {
+fn a_leader_that_is_lost_as_it_closes_an_epoch_leaves_one_replica_running() {
     let Story { mut world, open, .. } = Story::begin();
     let (leader, before) = (world.leader(0), world.generations.clone());
     let (misled, others): (Vec<_>, Vec<_>) =
