@@ -21,7 +21,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [mysql-changes-that-the-topic-does-not-show](mysql-changes-that-the-topic-does-not-show.md) | A rolled back XA transaction, and a key with two spellings, leave links |
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
-| [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
 | [replay-is-slower-than-its-estimate](replay-is-slower-than-its-estimate.md) | Machines that are busy with packets replay for longer than is estimated |
 | [replay-with-a-straggler-is-late](replay-with-a-straggler-is-late.md) | A replay with a straggler is late |
 | [the-checker-recovers-late-on-a-starved-host](the-checker-recovers-late-on-a-starved-host.md) | The checker's clusters recover late on a starved host |
@@ -57,6 +56,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [one-replica-runs-though-all-nodes-are-ready](one-replica-runs-though-all-nodes-are-ready.md) | Only one replica runs, though every node is ready |
 | [one-shard-takes-a-growing-tree](one-shard-takes-a-growing-tree.md) | One shard takes much of a growing tree |
 | [open-epoch-outgrows-tight-disks](open-epoch-outgrows-tight-disks.md) | An open epoch that takes half of the disks, with the last checkpoint, never completes |
+| [recovery-on-slow-and-full-disks-is-late](recovery-on-slow-and-full-disks-is-late.md) | On slow and full disks, recovery is late if a producer has run ahead |
 | [replicas-were-restarted-in-turn-to-save](replicas-were-restarted-in-turn-to-save.md) | Replicas were restarted in turn to save, and none ever did |
 | [resumed-leader-acknowledges-two-histories](resumed-leader-acknowledges-two-histories.md) | A resumed leader and a thawed follower acknowledge two histories |
 | [returning-node-quarantines-the-leader-and-stalls](returning-node-quarantines-the-leader-and-stalls.md) | A returning node has the leader quarantined, and nothing cures it |

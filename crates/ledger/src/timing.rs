@@ -120,6 +120,12 @@ pub const RESEND_LOG_TIMEOUTS: u32 = 8;
 
 // The disk.
 
+/// The pause after a slow write of the log. It outlasts a round trip, and ends with the next heartbeat at the latest.
+pub const PAUSE_AFTER_SLOW_WRITE: Duration = Duration::from_millis(50);
+
+/// A write is slow if that pause and a heartbeat add little to it.
+pub const SLOW_WRITE: Duration = Duration::from_secs(1);
+
 /// How long to wait before offering a write to a full disk again, so as not to spin.
 pub const FULL_DISK_PAUSE: Duration = Duration::from_millis(200);
 

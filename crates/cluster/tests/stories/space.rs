@@ -686,8 +686,7 @@ fn a_checkpoint_that_did_not_fit_while_links_were_cut_is_repeated_once_they_are_
 
 /// See `journal/bugs/recovery-on-slow-and-full-disks-is-late.md`. The limit is the simulator's.
 #[test]
-#[should_panic(expected = "the epochs ahead took")]
-fn known_bug_recovery_on_slow_and_full_disks_is_late_if_a_producer_has_run_ahead() {
+fn recovery_on_slow_and_full_disks_takes_few_syncs_though_a_producer_has_run_ahead() {
     let (mut world, sync) = (World::new(3, |_| {}), seconds(4));
     world.limit_disks(6 << 20);
     let leader = world.leader(0);

@@ -11,7 +11,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::timing::FULL_DISK_PAUSE;
+use crate::timing::{FULL_DISK_PAUSE, PAUSE_AFTER_SLOW_WRITE, SLOW_WRITE};
 use crate::{DiskError, DiskRequest, DiskResult, LogKey};
 
 /// What the log store holds under which key.
@@ -134,7 +134,13 @@ impl LogWriter {
     pub fn finish(&mut self, result: DiskResult, now: Duration) -> Result<(), String> {
         let Some((mut changes, mark)) = self.in_flight.take() else { return Ok(()) };
         match result {
-            Ok(_) => (self.durable, self.busy_since) = (mark, None),
+            Ok(_) => {
+                // The answers to this write would otherwise just miss the next, and so wait for two.
+                if self.stalled_for(now) > SLOW_WRITE {
+                    self.not_before = now + PAUSE_AFTER_SLOW_WRITE;
+                }
+                (self.durable, self.busy_since) = (mark, None);
+            }
             Err(DiskError::Full) => {
                 changes.append(&mut self.queued);
                 self.queued = changes;

@@ -156,3 +156,17 @@ fn so_does_a_followers_batch_that_comes_with_a_close() {
         }
     }
 }
+
+/// A close takes an entry and its record, and may have to wait for the write that is under way. That is three.
+#[test]
+fn no_round_of_a_commit_just_misses_a_slow_write() {
+    let (mut world, sync) = (World::new(3), seconds(4));
+    let [_, follower, down] = world.leader_first()[..] else { unreachable!() };
+    world.kill(down);
+    (world.extra_sync, world.slowest_sync) = (sync, millis(1));
+    world.run_for(10 * sync);
+    let began = world.now;
+    (0..8).for_each(|epoch| _ = world.close(follower, epoch).unwrap());
+    let syncs = (world.now - began).div_duration_f64(8 * sync);
+    assert!(syncs.round() <= 3.0, "each close took {syncs} syncs");
+}
