@@ -222,7 +222,7 @@ fn too_far_behind(
     if behind > cx.config.max_unannounced_epochs {
         Some(Backpressure::Unannounced(behind))
     } else {
-        unsaved.holds_input(cx).then_some(Backpressure::Unsaved)
+        unsaved.holds_next_batch(cx).then_some(Backpressure::Unsaved)
     }
 }
 

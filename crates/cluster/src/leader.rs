@@ -23,6 +23,7 @@ use tidewater_ledger::{GenerationRecord, NodeId};
 
 use self::pending_change::PendingChange;
 use self::precaution::Precaution;
+pub use self::proposal::CutDecision;
 use self::proposal::Proposal;
 use self::situation::Situation;
 use self::tenure::Tenure;
@@ -44,6 +45,7 @@ pub(crate) struct Leader {
     trimming: Trimming,
     /// Whether a proposal is on its way. The next is decided only once its outcome is known.
     pub is_proposing: bool,
+    pub last_decision: Option<CutDecision>,
     pending: Option<PendingChange>,
     precaution: Option<Precaution>,
     news: HeartbeatReply,
@@ -62,6 +64,7 @@ impl Leader {
             scheduler: Scheduler::default(),
             trimming: Trimming::default(),
             is_proposing: false,
+            last_decision: None,
             pending: None,
             precaution: None,
             news: HeartbeatReply::default(),
@@ -178,10 +181,11 @@ impl Leader {
         let proposal =
             proposal::next(situation, &survey, change, evidence, &self.scheduler, &self.news)
                 .or(self.trimming.due_before().map(Proposal::Trim));
-        if let Some(Proposal::Withdraw(cut)) = proposal {
+        if let Some(Proposal::Withdraw(cut, _)) = proposal {
             self.scheduler.note_withdrawn(cut);
         }
         if let Some(proposal) = proposal {
+            self.last_decision = proposal.decision(situation).or(self.last_decision.take());
             self.is_proposing = true;
             cx.request(Waiter::Leader, |ledger, now| proposal.submit(ledger, now));
         }

@@ -72,6 +72,7 @@ pub use builds::{BuildStatus, RolloutStatus};
 pub use config::{CheckpointPolicy, Config};
 pub use driver::{BuildEngine, Effect, EngineHandle, Task, TaskDone};
 pub use health::{NotServing, Unready};
+pub use leader::CutDecision;
 pub use node::Node;
 pub use placement::{fewest_nodes, usual_replicas, usual_workers};
 pub use protocol::{

@@ -58,6 +58,8 @@ pub struct Status {
     pub cannot_checkpoint: bool,
     /// Whether a failure would repeat too much work, since no checkpoint could be sealed in time.
     pub has_too_much_unsaved: bool,
+    /// The work that a failure would repeat, in percent of its limit.
+    pub percent_unsaved: u32,
     /// The nodes that are up and have a quarantined copy, which may be the last of something.
     pub quarantined: Vec<NodeId>,
     /// The resources that are saturated on any node that is up.
@@ -172,7 +174,8 @@ impl Status {
             }),
             checkpointing: state.pending_checkpoint().map(|pending| pending.cut().epoch),
             cannot_checkpoint: news.cannot_checkpoint,
-            has_too_much_unsaved: unsaved.is_saved_too_slowly(),
+            percent_unsaved: (100.0 * unsaved.share_of_limit()) as u32,
+            has_too_much_unsaved: unsaved.is_saved_too_slowly(cx),
             quarantined: news.quarantined.clone(),
             bottlenecks: news.bottlenecks.clone(),
             holding_back,

@@ -132,10 +132,13 @@ pub(crate) const STRANDED_AFTER: Duration = seconds(60);
 /// The same for work that is near its limit. By then any offer has lapsed, and the next cut is planned.
 pub(crate) const STRANDED_NEAR_THE_LIMIT_AFTER: Duration =
     WAIT_FOR_CLOSE.saturating_add(OFFER_LAPSES_AFTER).saturating_add(RETRY_CHECKPOINT);
-/// How long input waits for a save, while a recovery has time to spare. One can take minutes.
+/// How long a member that is short of room for batches waits for a save, in case that should fail.
 pub(crate) const WAIT_FOR_SAVE: Duration = seconds(15);
-/// The same, with the replay or the backlog that comes before the save.
-pub(crate) const WAIT_FOR_REPLAY_AND_SAVE: Duration = seconds(20);
+/// Input is paced once it could not go on for the rest of a save, even at a rate that takes so long to fill the limit.
+/// That is about a quarter of what the workers can compute.
+pub(crate) const ROOM_KEPT_FOR: Duration = seconds(60);
+/// How far paced input may be ahead of its pace. An epoch of the usual length may then come in one burst.
+pub(crate) const PACED_BURST: Duration = seconds(2);
 /// What a recovery has for its restore and its replay, once the failure has been noticed.
 pub(crate) const RESTORE_AND_REPLAY: Duration = seconds(25);
 /// The most of that to be set aside for the restore. It is judged by saves, which go more gently.

@@ -17,7 +17,7 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use tidewater_cluster::{
-    Availability, Effect, EngineHandle, GenerationStatus, Message, Node, NodeId, NotServing,
+    Availability, CutDecision, Effect, EngineHandle, GenerationStatus, Message, Node, NodeId, NotServing,
     Resource, Task, Ticket, Unready, Urgency,
 };
 use tidewater_progress::Generation;
@@ -277,6 +277,7 @@ impl Control {
         if self.node.ledger().incarnation().is_some() {
             self.build_log.follow(self.node.ledger().state().builds());
             self.log_generations();
+            self.log_cut_decision();
         }
         let mut peers = BTreeSet::new();
         for effect in effects {
@@ -378,6 +379,14 @@ impl Control {
                 "new generation"
             );
             self.logged_generation = Some(generation);
+        }
+    }
+
+    fn log_cut_decision(&mut self) {
+        match self.node.take_cut_decision() {
+            Some(CutDecision { text, is_routine: true }) => debug!("{text}"),
+            Some(CutDecision { text, .. }) => info!("{text}"),
+            None => {}
         }
     }
 

@@ -45,8 +45,7 @@ impl SavePlan {
     }
 
     fn for_bytes(cx: &Context, bytes: f64) -> SavePlan {
-        // With 65 nodes of 128 left, a chunk costs 32 times its size. The network is no faster.
-        let slowdown = (expansion(cx) / USUAL_EXPANSION).max(1.0);
+        let slowdown = slowdown(cx);
         let deadline = SAVE_DEADLINE.mul_f64(slowdown);
         let least = cx.config.checkpoints.bytes_per_second as f64 / slowdown;
         let bytes_per_second = least.max(bytes / deadline.as_secs_f64());
@@ -63,6 +62,12 @@ pub(super) fn expansion(cx: &Context) -> f64 {
     let holders = cx.ledger.reachable().len() as u32;
     let needed = fragments_needed(cx.voters(), holders, Urgency::Bulk);
     needed.map_or(1.0, |needed| f64::from(holders) / f64::from(needed))
+}
+
+/// How many times as slow saves are for want of nodes. With 65 of 128 left, a chunk costs 32 times its size, and the
+/// network is no faster.
+pub(super) fn slowdown(cx: &Context) -> f64 {
+    (expansion(cx) / USUAL_EXPANSION).max(1.0)
 }
 
 /// Whether so few of hundreds of nodes are left that no save can end in good time, however it is hurried.

@@ -1,11 +1,8 @@
 //! How long a checkpoint waits for a replica that is behind another.
 //!
-//! Only the replica that owns the chain can save an increment, and any other must save in full. So **the owner is
-//! waited for as long as that full save would take,** and for less as the unsaved work nears its limit. One that is
-//! half way to its cut by then keeps it.
-//!
-//! So does a generation that was started to save the last closed epoch, unless it stalls. No close was coming, so
-//! any other would have to restore and replay too.
+//! Only the replica that owns the chain can save an increment, and any other must save in full. So **the owner loses
+//! its cut only if it would take longer to get there than that full save would,** or if it stands still. One that is
+//! restoring or replaying keeps it for as long as it gets further.
 
 use std::time::Duration;
 
@@ -16,7 +13,6 @@ use super::cost::full_save_time;
 use super::increments::Pressure;
 use crate::announce::Announcer;
 use crate::context::Context;
-use crate::placement::Plan;
 use crate::timing::{SAVE_DEADLINE, WAIT_FOR_SAVER};
 
 #[derive(Default)]
@@ -52,41 +48,7 @@ impl Laggard {
 
     /// How long `owner` is waited for.
     pub fn patience(&self, cx: &Context, owner: &GenerationRecord) -> Duration {
-        // Among hundreds of small machines, a full save would put the replica that serves behind too.
-        let Pressure { bytes_per_second, share_of_limit, .. } = self.pressure;
-        let patience = match cx.ledger.grid().is_sparse() {
-            true => SAVE_DEADLINE,
-            false => {
-                full_save_time(cx, owner, bytes_per_second).mul_f64((1.0 - share_of_limit).max(0.0))
-            }
-        };
-        patience.max(WAIT_FOR_SAVER)
-    }
-
-    /// Whether another replica is serving, and has waited long enough for `owner` if it began to at `since`.
-    fn has_waited(
-        &self,
-        cx: &Context,
-        announcer: &Announcer,
-        owner: &GenerationRecord,
-        since: Duration,
-    ) -> bool {
-        announcer.is_covered(cx, owner.generation)
-            && cx.now > since + self.patience(cx, owner) + cx.ledger.backoff()
-    }
-
-    /// Whether `owner` has stood still for so long already that it is to get no cut.
-    pub fn is_passed_over(
-        &self,
-        cx: &Context,
-        announcer: &Announcer,
-        owner: &GenerationRecord,
-    ) -> bool {
-        let awaited = announcer.unfinished_in(owner).max(Plan::of(owner).live_from);
-        announcer.closed_at(awaited).is_some_and(|closed_at| {
-            let since = closed_at.max(announcer.advanced_at(owner.generation).unwrap_or_default());
-            self.has_waited(cx, announcer, owner, since)
-        })
+        full_save_time(cx, owner, self.pressure.bytes_per_second).max(WAIT_FOR_SAVER)
     }
 
     /// The cut to give up, so that another replica saves. A bulk load and a change of job each need the cut that
@@ -96,12 +58,11 @@ impl Laggard {
         let is_needed =
             cx.state().unsaved_bulk_load().is_some() || cx.state().builds().fence.is_some();
         let saver = cx.generation(cut.generation)?;
-        let was_started_for_it = Plan::of(saver).live_from == cut.epoch.next();
-        let is_far = !was_started_for_it
-            && 2 * latest.0.0 <= first.0.0 + cut.epoch.0
-            && self.has_waited(cx, announcer, saver, first.1);
-        let has_stalled = !self.pressure.is_saver_recovering
-            && cx.now > latest.1 + SAVE_DEADLINE + cx.ledger.backoff();
-        ((is_far || has_stalled) && !is_needed).then_some(cut)
+        let has_waited = |since, wait| cx.now > since + wait + cx.ledger.backoff();
+        let is_far = 2 * latest.0.0 <= first.0.0 + cut.epoch.0
+            && announcer.is_covered(cx, saver.generation)
+            && has_waited(first.1, self.patience(cx, saver));
+        let is_hopeless = is_far || has_waited(latest.1, SAVE_DEADLINE);
+        (is_hopeless && !is_needed && !self.pressure.is_saver_recovering).then_some(cut)
     }
 }

@@ -13,6 +13,7 @@ mod increments;
 mod laggard;
 mod load_order;
 mod lookahead;
+mod pacing;
 mod recovery_cost;
 mod replay_cuts;
 mod restorer;

@@ -50,8 +50,6 @@ pub(super) struct Took {
     /// For how long the workers were seen to be busy, and the weight of the input that this accounts for.
     pub busy: Duration,
     pub seen_weight: u64,
-    /// Whether the cluster was behind with it.
-    pub was_behind: bool,
 }
 
 #[derive(Default)]
@@ -67,6 +65,9 @@ pub(super) struct RecoveryCost {
     lost: BTreeMap<Epoch, Duration>,
     /// As of the last tick, if this node could tell.
     pub pace: Option<Pace>,
+    /// How fast chunks had moved when the checkpoint was sealed, or as soon after that as any had. A limit that
+    /// followed each swing of a save would fall below work that it had already let in.
+    bytes_per_second: Option<u64>,
 }
 
 impl RecoveryCost {
@@ -81,6 +82,7 @@ impl RecoveryCost {
     }
 
     pub fn saved_before(&mut self, first: Epoch) {
+        self.bytes_per_second = self.pace.and_then(|it| it.bytes_per_second).or(self.bytes_per_second);
         self.lost = self.lost.split_off(&first);
         self.retain(|epoch| epoch >= first);
     }
@@ -106,6 +108,7 @@ impl RecoveryCost {
 
     /// Notes that the epochs before `end` are computed.
     pub fn follow(&mut self, cx: &Context, end: Epoch) {
+        self.bytes_per_second = self.bytes_per_second.or(self.pace.and_then(|it| it.bytes_per_second));
         let epochs = cx.state().first_epoch()..end;
         if self.computed.0 != epochs {
             self.computed = (epochs.clone(), weight_with_input(cx, epochs));
@@ -117,9 +120,9 @@ impl RecoveryCost {
         self.total.after_close
     }
 
-    /// The same for some of them.
-    pub fn after_closes_of(&self, counts: impl Fn(Epoch, &Took) -> bool) -> Duration {
-        self.epochs.iter().filter(|it| counts(*it.0, it.1)).map(|it| it.1.after_close).sum()
+    /// The same for those from the `first` on.
+    pub fn after_closes_from(&self, first: Epoch) -> Duration {
+        self.epochs.range(first..).map(|it| it.1.after_close).sum()
     }
 
     /// For how long the workers have been busy. What the leader has not seen took as long as the rest, for
@@ -146,7 +149,7 @@ impl RecoveryCost {
     pub fn limit(&self, cx: &Context, record: &GenerationRecord) -> Duration {
         let members = record.members.len() as u32;
         let survivors = members.min(cx.fewest_nodes());
-        let restore = restore_time(cx, record, self.pace.and_then(|it| it.bytes_per_second))
+        let restore = restore_time(cx, record, self.bytes_per_second)
             .min(LONGEST_RESTORE);
         ((RESTORE_AND_REPLAY - restore) * survivors / members).max(LONGEST_UNSAVED)
     }

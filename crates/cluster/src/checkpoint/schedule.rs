@@ -33,7 +33,8 @@ const INPUT_OF_TIGHT_ROOM_ONE_IN: u64 = 64;
 
 /// A checkpoint to plan at the first epoch that its saver cannot have closed.
 pub(crate) enum Save {
-    Full(Generation),
+    /// It says why no increment will do.
+    Full(Generation, &'static str),
     Increment { generation: Generation, segments: u32 },
 }
 
@@ -281,15 +282,19 @@ impl Scheduler {
         if !holds_back_input && !slack.is_some_and(is_due) {
             return None;
         }
-        let is_passed_over = |it| tight.is_none() && self.laggard.is_passed_over(cx, announcer, it);
-        match increment.filter(|&(owner, _)| !is_passed_over(owner)) {
+        let why_full = match owner {
+            None => "no generation knows what has changed since the last",
+            Some(_) if input_waits => "input waits for room on the disks",
+            Some(_) => "an increment would need every image, or more room",
+        };
+        match increment {
             Some((owner, segments)) => {
                 Some(Save::Increment { generation: owner.generation, segments })
             }
             None if self.only_increments_fit() => None,
             // The disks have room for two full saves, and a slower replica may be holding one of them.
             None if view.first_untrimmed() < view.first_unsaved() => None,
-            None => choose_saver(cx, announcer, &self.unable_to_read).map(Save::Full),
+            None => choose_saver(cx, announcer, &self.unable_to_read).map(|it| Save::Full(it, why_full)),
         }
     }
 }

@@ -1,11 +1,8 @@
 //! Bounds the work that a failure would repeat, which is every epoch since the checkpoint.
 //!
 //! All of that work has a *limit*, which is what a bare majority could [repeat in time](RecoveryCost).
-//! The nearer the limit, the more [haste](super::haste) a checkpoint has. **At the limit input waits for it,
-//! however long it takes.**
-//!
-//! Faults that each undo a save would leave every recovery at the limit. So after a long replay input waits
-//! early, for a save that ends in good time. A cluster that is merely behind does not.
+//! The nearer the limit, the more [haste](super::haste) a checkpoint has, and input is [paced](super::pacing) so
+//! that the checkpoint comes first. **At the limit input waits for it, however long it takes.**
 //!
 //! A checkpoint needs a close, and a producer may not close an epoch until its input is in. So while none is
 //! being saved, **two more epochs are let in.** After that the timer closes an empty epoch for each attempt,
@@ -15,11 +12,12 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
-use tidewater_ledger::{Availability, Cut, GenerationRecord};
+use tidewater_ledger::{Availability, GenerationRecord};
 use tidewater_progress::{Epoch, Generation};
 
-use super::cost::{is_haste_futile, restore_time};
+use super::cost::restore_time;
 use super::haste::{HURRIED_FROM, PRESSED_FROM};
+use super::pacing::Pacing;
 use super::recovery_cost::{Pace, RecoveryCost, Took, is_leader};
 use super::speed::{Speed, weight_with_input};
 use crate::announce::Announcer;
@@ -27,7 +25,7 @@ use crate::context::Context;
 use crate::placement::{Plan, first_epoch};
 use crate::timing::{
     CLOSE_WHILE_SAVING, LONGEST_UNSAVED, PAUSE, STRANDED_AFTER, STRANDED_NEAR_THE_LIMIT_AFTER,
-    USUAL_PERIOD, WAIT_FOR_REPLAY_AND_SAVE, WAIT_FOR_SAVE,
+    SAVE_DEADLINE, USUAL_PERIOD,
 };
 
 /// One failed checkpoint is not yet worth the replay that an earlier cut takes.
@@ -42,6 +40,7 @@ pub(crate) struct UnsavedWork {
     unrecorded: Epoch,
     open: (Epoch, Duration),
     cost: RecoveryCost,
+    pacing: Pacing,
     /// The unsaved work as a share of its limit.
     share_of_limit: f64,
     followed_at: Duration,
@@ -82,33 +81,17 @@ enum Arrival {
 struct Wait {
     /// The first epoch after the last seal.
     first: Epoch,
-    is_hurried: bool,
-    is_too_much: bool,
-    /// A hurried checkpoint has failed, or has taken too long.
-    is_in_vain: bool,
-    saving: Option<Saving>,
+    /// Since when the checkpoint has come before all else.
+    hurried_at: Option<Duration>,
+    /// Since when the epoch of the one that is being saved has been computed.
+    computed_at: Option<Duration>,
+    /// The epochs before this one were over the limit when a generation began to replay them. That holds until they
+    /// have been timed again, since a node that has restarted could not tell.
+    too_much_before: Epoch,
     /// The epochs that were let in at the limit, since a checkpoint needed their close.
     let_in: BTreeSet<Epoch>,
     /// When the first epoch after those was not.
     stopped_at: Option<Duration>,
-}
-
-/// The checkpoint whose epoch has closed.
-struct Saving {
-    cut: Cut,
-    /// Since when its epoch has been computed, and since when it has been hurried.
-    computed_at: Option<Duration>,
-    hurried_at: Option<Duration>,
-}
-
-impl Saving {
-    fn is_overdue(&self, cx: &Context) -> bool {
-        self.computed_at.zip(self.hurried_at).is_some_and(|(computed_at, hurried_at)| {
-            let end = (computed_at.max(hurried_at) + WAIT_FOR_SAVE)
-                .min(hurried_at + WAIT_FOR_REPLAY_AND_SAVE);
-            cx.now > end + cx.ledger.backoff()
-        })
-    }
 }
 
 impl UnsavedWork {
@@ -130,16 +113,13 @@ impl UnsavedWork {
         if !is_computed || cx.state().checkpoints().closed_cut().is_some() {
             self.busy_at = cx.now;
         }
-        if cx.state().checkpoints().closed_cut().is_some() && !self.wait.is_too_much {
-            self.wait.is_too_much =
-                self.work_of_a_recovery(cx).max(self.work_behind_the_saver(cx, announcer))
-                    > LONGEST_UNSAVED;
-        }
-        self.wait.is_hurried |= self.wait.is_too_much;
-        self.wait.is_in_vain |= self.wait.is_hurried && is_haste_futile(cx);
         // While no generation runs, the work is no less than it was.
         self.share_of_limit =
-            self.find_share_of_limit(cx, announcer).unwrap_or(self.share_of_limit);
+            self.find_share_of_limit(cx).unwrap_or(self.share_of_limit);
+        self.pacing.follow(cx, self.share_of_limit);
+        if self.share_of_limit > HURRIED_FROM || self.pacing.holds_input() {
+            self.wait.hurried_at.get_or_insert(cx.now);
+        }
         if self.is_at_limit() && cx.state().checkpoints().closed_cut().is_none() {
             if self.wait.let_in.len() < MOST_LET_IN {
                 self.wait.let_in.insert(open);
@@ -158,12 +138,13 @@ impl UnsavedWork {
         let elapsed = (cx.now - std::mem::replace(&mut self.paced_at, cx.now)).min(PAUSE);
         let pace = self.front.as_ref().and_then(|it| pace_of(cx.generation(it.generation)?));
         self.cost.pace = pace;
+        self.pacing.tick(cx, self.share_of_limit);
         if let Some(front) = &mut self.front {
             front.busy = front.busy.zip(pace).map(|(busy, it)| busy + elapsed.mul_f64(it.load));
         }
     }
 
-    fn find_share_of_limit(&self, cx: &Context, announcer: &Announcer) -> Option<f64> {
+    fn find_share_of_limit(&self, cx: &Context) -> Option<f64> {
         let front = self.front.as_ref().filter(|it| it.arrival != Arrival::Unknown)?;
         let (coming, is_saving) =
             (self.coming(cx), cx.state().checkpoints().closed_cut().is_some());
@@ -174,8 +155,8 @@ impl UnsavedWork {
         }
         let closed = self.speed.time_for(cx, front.epoch..self.open.0);
         let uncomputed = closed.max(self.cost.to_repeat(front.epoch)) + coming;
-        let work = (self.cost.work(cx) + uncomputed).max(self.work_behind_the_saver(cx, announcer));
-        Some(work.div_duration_f64(self.cost.limit(cx, cx.generation(front.generation)?)))
+        let limit = self.cost.limit(cx, cx.generation(front.generation)?);
+        Some((self.cost.work(cx) + uncomputed).div_duration_f64(limit))
     }
 
     /// No replay would repeat the time for which this node was paused, or had no majority.
@@ -200,8 +181,10 @@ impl UnsavedWork {
         let Some(mut front) = self.front.take().filter(|it| cx.generation(it.generation).is_some())
         else {
             self.cost.lost_from(heard);
-            self.wait.is_too_much |= first_epoch(record) == state.first_epoch()
-                && Plan::of(record).has_too_much_to_replay;
+            let plan = Plan::of(record);
+            if plan.has_too_much_to_replay && first_epoch(record) == state.first_epoch() {
+                self.wait.too_much_before = plan.live_from;
+            }
             let follows_restore = record.base.is_some() && heard == first_epoch(record);
             let since = (heard < open).then_some(cx.now);
             let arrival = match since {
@@ -259,74 +242,22 @@ impl UnsavedWork {
         let is_paced_by_closes = front.arrival == Arrival::Overlapping && time <= USUAL_PERIOD / 2;
         let after_close = if is_paced_by_closes { time / 2 } else { time };
         let busy = front.busy.unwrap_or_default();
-        let was_behind = front.arrival == Arrival::Behind;
-        self.cost.add(Epoch(end.0 - 1), Took { after_close, busy, seen_weight, was_behind });
+        self.cost.add(Epoch(end.0 - 1), Took { after_close, busy, seen_weight });
     }
 
     fn follow_save(&mut self, cx: &Context) {
-        let is_computed = |cut: &Cut| {
-            let is_past = |it: &Front| it.epoch > cut.epoch || it.arrival == Arrival::Unknown;
-            self.front.as_ref().is_some_and(is_past)
-        };
-        let (wait, cut) = (&mut self.wait, cx.state().checkpoints().closed_cut());
-        let ended = wait.saving.take_if(|it| Some(it.cut) != cut);
-        let tried = ended.filter(|it| it.computed_at.and(it.hurried_at).is_some());
-        wait.is_in_vain |=
-            cut.is_none() && tried.is_some_and(|it| cx.generation(it.cut.generation).is_some());
         let is_ready = cx.ledger.availability() == Availability::Ready;
-        if let Some(cut) = cut.filter(|_| is_ready) {
-            let saving =
-                wait.saving.get_or_insert(Saving { cut, computed_at: None, hurried_at: None });
-            let is_hurried = wait.is_hurried || self.share_of_limit > HURRIED_FROM;
-            saving.computed_at = is_computed(&cut).then(|| saving.computed_at.unwrap_or(cx.now));
-            saving.hurried_at = saving.hurried_at.or(is_hurried.then_some(cx.now));
-            wait.is_in_vain |= saving.is_overdue(cx);
-        } else {
-            wait.saving = None;
-        }
-    }
-
-    /// How long the unsaved work would take that a recovery has replayed, or has fallen behind with.
-    fn work_of_a_recovery(&self, cx: &Context) -> Duration {
-        let has_replayed = |it: &GenerationRecord| Plan::of(it).live_from > self.wait.first;
-        if self.front.as_ref().is_none_or(|it| it.arrival == Arrival::Unknown)
-            || !cx.generations().all(has_replayed)
-        {
-            return Duration::ZERO;
-        }
-        self.cost.after_closes_of(|_, it| it.was_behind) + self.backlog(cx) + self.coming(cx)
-    }
-
-    /// How long a replay would take, if the replica that is to save an increment has fallen behind. Among
-    /// hundreds of small machines it may never catch up, though another replica serves on time. An epoch
-    /// takes about twice as long to replay as it took after its close.
-    fn work_behind_the_saver(&self, cx: &Context, announcer: &Announcer) -> Duration {
-        let increment = cx.state().pending_checkpoint().filter(|it| it.is_increment());
-        let saver = increment.and_then(|it| cx.generation(it.cut().generation));
-        let is_behind = saver.is_some_and(|it| {
-            !announcer.keeps_up(cx, it) && announcer.is_covered(cx, it.generation)
-        });
-        match is_behind && cx.ledger.grid().is_sparse() {
-            true => 2 * self.cost.after_closes(),
-            false => Duration::ZERO,
-        }
+        let saving = cx.state().checkpoints().closed_cut().zip(self.front.as_ref());
+        let is_computed = saving
+            .is_some_and(|(cut, front)| front.epoch > cut.epoch || front.arrival == Arrival::Unknown);
+        self.wait.computed_at =
+            (is_ready && is_computed).then(|| self.wait.computed_at.unwrap_or(cx.now));
     }
 
     /// Input for epochs that have not closed counts as far as it has come faster than it can be computed.
     fn coming(&self, cx: &Context) -> Duration {
         let (open, opened_at) = self.open;
         self.speed.time_for(cx, open..Epoch(u64::MAX)).saturating_sub(cx.now - opened_at)
-    }
-
-    /// How long the closed epochs will take that have had to wait for an earlier one.
-    fn backlog(&self, cx: &Context) -> Duration {
-        let waiting = self.front.as_ref().and_then(|front| match front.arrival {
-            Arrival::Unknown => None,
-            Arrival::Behind => Some(front.epoch),
-            Arrival::InTime | Arrival::Overlapping => Some(front.epoch.next()),
-        });
-        let open = cx.state().open_epoch();
-        waiting.map_or(Duration::ZERO, |first| self.speed.time_for(cx, first..open))
     }
 
     /// How long those of `epochs` that the ledger has would take to compute.
@@ -337,7 +268,7 @@ impl UnsavedWork {
     /// What the computed epochs that follow the checkpoint, and any later `cut`, took after their closes.
     pub fn after_closes(&self, cut: Option<Epoch>) -> Duration {
         match cut {
-            Some(cut) => self.cost.after_closes_of(|epoch, _| epoch > cut),
+            Some(cut) => self.cost.after_closes_from(cut.next()),
             None => self.cost.after_closes(),
         }
     }
@@ -364,9 +295,8 @@ impl UnsavedWork {
     pub fn is_due(&self, cx: &Context) -> bool {
         let uncomputed = self.front.as_ref().map_or(self.wait.first, |front| front.epoch);
         let computed = self.cost.after_closes();
-        self.wait.is_hurried
+        self.is_hurried()
             || self.is_at_limit()
-            || self.share_of_limit > HURRIED_FROM
             || computed + self.speed.time_for(cx, uncomputed..Epoch(u64::MAX)) > LONGEST_UNSAVED
     }
 
@@ -392,14 +322,10 @@ impl UnsavedWork {
             && cx.now > self.busy_at.max(opened_at) + patience + cx.ledger.backoff()
     }
 
-    /// Whether input is to wait for the next checkpoint, once that needs no close.
-    pub fn is_too_much(&self) -> bool {
-        self.is_at_limit() || (self.wait.is_too_much && !self.wait.is_in_vain)
-    }
-
     /// Whether a recovery has no time for more.
     pub fn is_at_limit(&self) -> bool {
-        self.share_of_limit > 1.0 || self.wait.stopped_at.is_some()
+        let is_untimed = self.front.as_ref().is_some_and(|it| it.epoch < self.wait.too_much_before);
+        self.share_of_limit > 1.0 || self.wait.stopped_at.is_some() || is_untimed
     }
 
     /// Whether the unsaved work is a good part of what a recovery has time for.
@@ -409,7 +335,7 @@ impl UnsavedWork {
 
     /// Whether the next checkpoint comes before all else.
     pub fn is_hurried(&self) -> bool {
-        self.share_of_limit > HURRIED_FROM || (self.wait.is_hurried && !self.wait.is_in_vain)
+        self.wait.hurried_at.is_some()
     }
 
     /// Whether input waits for the next checkpoint. Only the leader can bring one about. So while none is
@@ -419,9 +345,14 @@ impl UnsavedWork {
         let needs_no_input =
             || cx.state().pending_checkpoint().is_none() || view.saver_awaiting_close().is_some();
         match view.closed_cut() {
-            Some(_) => self.is_too_much(),
+            Some(_) => self.is_at_limit() || self.pacing.holds_input(),
             None => self.wait.stopped_at.is_some() && is_leader(cx) && needs_no_input(),
         }
+    }
+
+    /// Whether this node's next batch waits, for that reason or since those before it may have used up the pace.
+    pub fn holds_next_batch(&self, cx: &Context) -> bool {
+        self.holds_input(cx) || self.pacing.awaits_commits(cx, self.share_of_limit)
     }
 
     /// Since when input has waited, if the checkpoint that it waits for is planned at the open epoch.
@@ -433,15 +364,16 @@ impl UnsavedWork {
     /// stops no announcements.
     pub fn is_close_due(&self, cx: &Context) -> bool {
         let (open, opened_at) = self.open;
-        let idle_since = self.wait.saving.as_ref().map_or(Some(opened_at), |it| it.computed_at);
+        let saving = cx.state().checkpoints().closed_cut();
+        let idle_since = saving.map_or(Some(opened_at), |_| self.wait.computed_at);
         let has_idled =
             idle_since.is_some_and(|at| cx.now > at.max(opened_at) + CLOSE_WHILE_SAVING);
         self.awaits_close_since(cx).is_some() || (cx.state().unannounced() == open && has_idled)
     }
 
-    /// Whether a hurried checkpoint has failed, or has taken too long.
-    pub fn is_saved_too_slowly(&self) -> bool {
-        self.wait.is_in_vain
+    /// Whether a hurried checkpoint has long been waited for.
+    pub fn is_saved_too_slowly(&self, cx: &Context) -> bool {
+        self.wait.hurried_at.is_some_and(|at| cx.now > at + SAVE_DEADLINE)
     }
 
     /// The input that the epochs after the open one may hold. They can all close at once, with no cut.

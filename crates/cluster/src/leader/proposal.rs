@@ -22,10 +22,47 @@ pub(super) enum Proposal {
     Plan(Save),
     LimitLookahead(Option<Generation>),
     Trim(Epoch),
-    Withdraw(Cut),
+    Withdraw(Cut, &'static str),
+}
+
+/// What the leader has decided about a checkpoint, for a log.
+#[derive(Clone, Debug)]
+pub struct CutDecision {
+    /// What and why, for people.
+    pub text: String,
+    /// Whether it is one of the increments that follow each other all day.
+    pub is_routine: bool,
 }
 
 impl Proposal {
+    /// A generation that is started to save has the reason in its own record.
+    pub fn decision(&self, Situation { cx, unsaved, .. }: Situation) -> Option<CutDecision> {
+        let what = match self {
+            Proposal::Plan(Save::Increment { generation, segments }) => {
+                format!("generation {generation} is to save an increment with {segments} images")
+            }
+            Proposal::Plan(Save::Full(generation, why)) => {
+                format!("generation {generation} is to save in full, since {why}")
+            }
+            Proposal::CutLate(Cut { generation, epoch }) => {
+                format!("generation {generation} is to save epoch {epoch}, since no close has come")
+            }
+            Proposal::Withdraw(Cut { generation, epoch }, why) => {
+                format!("generation {generation} is not to save epoch {epoch}, since {why}")
+            }
+            Proposal::LimitLookahead(Some(generation)) => {
+                format!("generation {generation} is to save within its backlog")
+            }
+            _ => return None,
+        };
+        let (first, open) = (cx.state().first_epoch(), cx.state().open_epoch());
+        let percent = 100.0 * unsaved.share_of_limit();
+        Some(CutDecision {
+            text: format!("{what}; epochs {first} to {open} are unsaved, which is {percent:.0}% of the limit"),
+            is_routine: matches!(self, Proposal::Plan(Save::Increment { .. })) && !unsaved.is_pressed(),
+        })
+    }
+
     pub fn submit(self, ledger: &mut Ledger, now: Duration) -> Ticket {
         match self {
             Proposal::StartGeneration(new) => ledger.start_generation(new, now),
@@ -34,13 +71,13 @@ impl Proposal {
             Proposal::StartShadow(new) => ledger.start_shadow(new, now),
             Proposal::CutEarlier(new) => ledger.cut_earlier(new, now),
             Proposal::CutLate(cut) => ledger.cut_late(cut, now),
-            Proposal::Plan(Save::Full(generation)) => ledger.plan_checkpoint(generation, now),
+            Proposal::Plan(Save::Full(generation, _)) => ledger.plan_checkpoint(generation, now),
             Proposal::Plan(Save::Increment { generation, segments }) => {
                 ledger.plan_increment(generation, segments, now)
             }
             Proposal::LimitLookahead(generation) => ledger.limit_lookahead(generation, now),
             Proposal::Trim(end) => ledger.trim_before(end, now),
-            Proposal::Withdraw(cut) => ledger.abandon_checkpoint(cut, now),
+            Proposal::Withdraw(cut, _) => ledger.abandon_checkpoint(cut, now),
         }
     }
 }
@@ -126,7 +163,7 @@ fn pass_on_cuts(situation: Situation, heir: &GenerationRecord, cuts: &[Epoch]) -
     }
     let pending = state.pending_checkpoint().map(|it| it.cut());
     Some(match pending.filter(|cut| cut.generation != heir.generation) {
-        Some(cut) => Proposal::Withdraw(cut),
+        Some(cut) => Proposal::Withdraw(cut, "its replica is being stopped"),
         None => {
             let new = on_the_same_nodes(situation, heir, "for a replica that has stopped");
             Proposal::StartWithCuts(new, cuts.to_vec())
@@ -170,10 +207,13 @@ fn next_for_checkpoints(
     change: Option<&PendingChange>,
 ) -> Option<Proposal> {
     let Situation { cx, announcer, unsaved, detector, space } = situation;
-    let unreachable =
-        scheduler.unreachable_cut(cx, announcer).or(scheduler.cut_of_a_laggard(cx, announcer));
-    if let Some(cut) = unreachable.or(scheduler.oversized_cut(cx)) {
-        return Some(Proposal::Withdraw(cut));
+    let unwanted = [
+        (scheduler.unreachable_cut(cx, announcer), "it may be unable to read its input"),
+        (scheduler.cut_of_a_laggard(cx, announcer), "another replica can save sooner"),
+        (scheduler.oversized_cut(cx), "only an increment fits on the disks"),
+    ];
+    if let Some((cut, why)) = unwanted.into_iter().find_map(|(cut, why)| Some((cut?, why))) {
+        return Some(Proposal::Withdraw(cut, why));
     }
     let offer = (cx.generations().filter_map(|record| detector.offered_cut(record)))
         .find(|&cut| cx.state().checkpoints().can_cut_late(cut));
@@ -214,7 +254,7 @@ fn must_save_first(
         && !cx.state().pending_checkpoint().is_some_and(|it| it.is_increment());
     // With a cut at the open epoch, each failure would add another epoch to replay. But a sound replica
     // has less to do before it can save.
-    let is_overdue = unsaved.is_too_much()
+    let is_overdue = unsaved.is_at_limit()
         && !would_be_needlessly_full
         && cx.generations().all(|it| it.replica == replica || survey.is_broken(it.replica))
         && situation.has_room_to_save();
@@ -238,7 +278,7 @@ fn new_generation(
     if let (Some((_, Cause::Slow)), Some(evidence)) = (blamed.first(), evidence) {
         reason = format!("{reason}: {evidence}");
     }
-    let (live_from, has_too_much_to_replay) = (cx.state().open_epoch(), unsaved.is_too_much());
+    let (live_from, has_too_much_to_replay) = (cx.state().open_epoch(), unsaved.is_at_limit());
     NewGeneration {
         replica,
         replaces: cx.state().generation(replica).map(|record| record.generation),

@@ -198,6 +198,8 @@ pub struct Figures {
     pub saves: u64,
     /// The epochs whose input had to wait for a save, and for how many periods.
     pub waits: BTreeMap<Epoch, u32>,
+    /// The most periods for which any one batch waited.
+    pub longest_wait: u32,
     /// What followed the loss of a member, if the run had one.
     pub loss: Option<LossFigures>,
     /// How long a backlog took to clear, if the run had one.
@@ -265,6 +267,10 @@ impl fmt::Display for Figures {
         }
         for (epoch, periods) in &self.waits {
             writeln!(f, "the input of epoch {epoch} waited {periods} s for a save")?;
+        }
+        if self.longest_wait > 0 {
+            let (in_all, longest) = (self.waits.values().sum::<u32>(), self.longest_wait);
+            writeln!(f, "Input waited {in_all} s in all, and no batch over {longest} s.")?;
         }
         let sum = |steps: &[Step]| ms(self.sorted(steps).into_iter().sum());
         let mut row = |name: &str, steps: &[Step]| {

@@ -58,6 +58,8 @@ pub struct Producers {
     pub tenants: Option<Tenants>,
     /// For how many periods each epoch has been put off by that.
     pub waits: BTreeMap<Epoch, u32>,
+    /// The most periods for which any one batch has waited.
+    pub longest_wait: u32,
     random: Random,
 }
 
@@ -75,6 +77,7 @@ impl Producers {
             awaits_all: false,
             tenants: None,
             waits: BTreeMap::new(),
+longest_wait: 0,
             random,
         }
     }
@@ -149,12 +152,15 @@ impl Producers {
     fn await_a_save(&mut self, sim: &mut Simulation, node: NodeId, epoch: Epoch) -> Verdict {
         let awaits_all = self.awaits_all;
         let is_awaited = |why| awaits_all || why == Backpressure::Unsaved;
-        while sim.world.node(node).admission().is_err_and(is_awaited) {
+        let mut waited = 0;
+        while let Some(why) = sim.world.node(node).admission().err().filter(|&it| is_awaited(it)) {
+            waited += 1;
+            self.longest_wait = self.longest_wait.max(waited);
             let periods = self.waits.entry(epoch).or_default();
             *periods += 1;
             Promise::Completion.require(*periods <= 120, || "input waits for good".into())?;
             sim.run_for(PERIOD)?;
-            log_progress(sim, node, format_args!("epoch {epoch} waits"));
+            log_progress(sim, node, format_args!("epoch {epoch} waits at node {node} ({why:?})"));
             self.tenants.iter_mut().for_each(|it| it.follow(&mut sim.world));
         }
         Ok(())

@@ -25,7 +25,8 @@ pub fn log_progress(sim: &Simulation, node: NodeId, event: fmt::Arguments) {
     };
     let records = (0..sim.world.scenario.config.replicas).filter_map(|it| state.generation(it));
     let stolen = String::from_iter(records.filter_map(worst));
+    let percent = sim.world.node(sim.world.leader().unwrap_or(node)).status().percent_unsaved;
     sim.world.log(format_args!(
-        "{event}: {unannounced} is unannounced, {unsaved} unsaved, {chain} MB sealed for a state of {images}{pending}{stolen}"
+        "{event}: {unannounced} is unannounced, {unsaved} unsaved ({percent}% of the limit), {chain} MB sealed for a state of {images}{pending}{stolen}"
     ));
 }
