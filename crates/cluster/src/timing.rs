@@ -139,6 +139,8 @@ pub(crate) const WAIT_FOR_SAVE: Duration = seconds(15);
 pub(crate) const ROOM_KEPT_FOR: Duration = seconds(60);
 /// How far paced input may be ahead of its pace. An epoch of the usual length may then come in one burst.
 pub(crate) const PACED_BURST: Duration = seconds(2);
+/// The longest that pacing lets no input in. A batch that has waited for 5 s is refused.
+pub(crate) const LONGEST_HOLD: Duration = seconds(3);
 /// What a recovery has for its restore and its replay, once the failure has been noticed.
 pub(crate) const RESTORE_AND_REPLAY: Duration = seconds(25);
 /// The most of that to be set aside for the restore. It is judged by saves, which go more gently.

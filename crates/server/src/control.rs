@@ -17,8 +17,8 @@ use std::time::{Duration, Instant, SystemTime};
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use tidewater_cluster::{
-    Availability, CutDecision, Effect, EngineHandle, GenerationStatus, Message, Node, NodeId, NotServing,
-    Resource, Task, Ticket, Unready, Urgency,
+    Availability, CutDecision, Effect, EngineHandle, GenerationStatus, Message, Node, NodeId,
+    NotServing, Resource, Task, Ticket, Unready, Urgency,
 };
 use tidewater_progress::Generation;
 use tidewater_trace::{self as trace, Kind};

@@ -13,7 +13,7 @@ use super::cost::{expansion, slowdown};
 use super::haste::{HURRIED_FROM, PRESSED_FROM};
 use crate::context::{Context, Waiter};
 use crate::placement::placement;
-use crate::timing::{PACED_BURST, ROOM_KEPT_FOR, SAVE_DEADLINE};
+use crate::timing::{LONGEST_HOLD, PACED_BURST, ROOM_KEPT_FOR, SAVE_DEADLINE};
 
 /// With less progress than this, a save's time so far was mostly spent on getting to its cut.
 const TELLING_PROGRESS: f64 = 0.25;
@@ -31,8 +31,9 @@ struct Outlook {
     progress: f64,
     /// What the save would take if it went as the last one did.
     expected: Duration,
-    /// The time since the close of the first cut after the last seal, which a failure may have undone.
+    /// The time since the close of the first cut after the last seal, and how many saves have been undone since.
     waited: Duration,
+    undone: u32,
     /// How many times as slow saves are for want of nodes.
     slowdown: f64,
     is_increment: bool,
@@ -40,7 +41,17 @@ struct Outlook {
 
 /// The work that input may bring in a second, if there is a bound.
 fn allowed_rate(outlook: Outlook) -> Option<f64> {
-    let Outlook { unsaved, after_cut, elapsed, progress, expected, waited, slowdown, is_increment } = outlook;
+    let Outlook {
+        unsaved,
+        after_cut,
+        elapsed,
+        progress,
+        expected,
+        waited,
+        undone,
+        slowdown,
+        is_increment,
+    } = outlook;
     let left = match progress < TELLING_PROGRESS {
         true => expected.saturating_sub(elapsed).max(waited),
         false => elapsed.mul_f64((1.0 - progress) / progress),
@@ -48,9 +59,12 @@ fn allowed_rate(outlook: Outlook) -> Option<f64> {
     // What comes now stays unsaved through the next save too, and makes an increment longer.
     let growth = size_of_increment(after_cut) / size_of_increment(unsaved - after_cut);
     let next = (elapsed + left).mul_f64(if is_increment { growth } else { 1.0 });
-    // Haste comes first, but it cannot make up for missing nodes, or for saves that are undone.
-    let from = if waited > elapsed { 0.0 } else { HURRIED_FROM / slowdown };
-    [(unsaved, left), (after_cut, left + next)]
+    // Haste comes first, but it cannot make up for missing nodes, or for saves that are undone. As many more may be.
+    let (from, stays) = match undone {
+        0 => (HURRIED_FROM / slowdown, (after_cut, left + next)),
+        _ => (0.0, (unsaved, left + next.max(waited).saturating_mul(undone))),
+    };
+    [(unsaved, left), stays]
         .into_iter()
         .filter(|&(work, _)| work > from.max(PRESSED_FROM))
         .map(|(work, time)| ((1.0 - work).max(0.0), time))
@@ -69,6 +83,8 @@ pub(super) struct Pacing {
     saving: Option<Saving>,
     /// The first unsaved epoch, and when the first cut since it became that was closed.
     waiting_since: Option<(Epoch, Duration)>,
+    /// How many saves have been undone since then.
+    undone: u32,
     /// What the last save took, for its size.
     last_save: Option<Duration>,
 }
@@ -84,6 +100,8 @@ struct Saving {
     /// The work that input has brought beyond that rate, as of this time and so much retained input.
     excess: f64,
     counted: (Duration, u64),
+    /// When any last came.
+    input_at: Duration,
 }
 
 impl Pacing {
@@ -91,20 +109,32 @@ impl Pacing {
     pub fn follow(&mut self, cx: &Context, unsaved: f64) {
         let state = cx.state();
         let (cut, bytes) = (state.checkpoints().closed_cut(), state.retained_batch_bytes());
-        if let Some(ended) = self.saving.take_if(|it| Some(it.cut) != cut)
-            && state.checkpoint().is_some_and(|sealed| sealed.cut() == ended.cut)
-        {
-            self.last_save = Some((cx.now - ended.closed_at).div_f64(ended.size));
+        if let Some(ended) = self.saving.take_if(|it| Some(it.cut) != cut) {
+            match state.checkpoint().is_some_and(|sealed| sealed.cut() == ended.cut) {
+                true => self.last_save = Some((cx.now - ended.closed_at).div_f64(ended.size)),
+                false => self.undone += 1,
+            }
         }
-        self.waiting_since.take_if(|it| it.0 != state.first_epoch());
+        if self.waiting_since.take_if(|it| it.0 != state.first_epoch()).is_some() {
+            self.undone = 0;
+        }
         let Some(cut) = cut else { return };
         self.waiting_since.get_or_insert((state.first_epoch(), cx.now));
         let saving = self.saving.get_or_insert_with(|| {
             let is_increment = state.pending_checkpoint().is_some_and(Checkpoint::is_increment);
             let size = expansion(cx) * if is_increment { size_of_increment(unsaved) } else { 1.0 };
-            Saving { cut, closed_at: cx.now, size, rate: None, excess: 0.0, counted: (cx.now, bytes) }
+            Saving {
+                cut,
+                closed_at: cx.now,
+                size,
+                rate: None,
+                excess: 0.0,
+                counted: (cx.now, bytes),
+                input_at: cx.now,
+            }
         });
         let (then, bytes_then) = std::mem::replace(&mut saving.counted, (cx.now, bytes));
+        saving.input_at = if bytes > bytes_then { cx.now } else { saving.input_at };
         let brought = unsaved * part(bytes.saturating_sub(bytes_then), bytes);
         saving.excess = saving.rate.map_or(0.0, |rate| {
             (saving.excess - rate * (cx.now - then).as_secs_f64()).max(0.0) + brought
@@ -122,22 +152,26 @@ impl Pacing {
         let outlook = || Outlook {
             unsaved,
             after_cut: unsaved
-                * part(state.batch_bytes_from(saving.cut.epoch.next()), state.retained_batch_bytes()),
+                * part(
+                    state.batch_bytes_from(saving.cut.epoch.next()),
+                    state.retained_batch_bytes(),
+                ),
             elapsed: cx.now - saving.closed_at,
             progress: progress_of_the_slowest(cx, pending),
             expected: self.last_save.map_or(SAVE_DEADLINE, |it| it.mul_f64(saving.size)),
             waited: cx.now - since,
+            undone: self.undone,
             slowdown: slowdown(cx),
-is_increment: pending.is_increment(),
+            is_increment: pending.is_increment(),
         };
-        if std::env::var_os("PD").is_some() && unsaved > 0.3 && cx.now.subsec_millis() < 50 && (cx.node().0 == 2 || super::recovery_cost::is_leader(cx)) { println!("PD {} {} {:.2?} ex {:.4} {:.4?}", cx.node(), super::recovery_cost::is_leader(cx), outlook(), saving.excess, saving.rate); }
         // It takes a walk through every chunk, which a cluster at ease is spared.
         saving.rate = (unsaved > PRESSED_FROM).then(outlook).and_then(allowed_rate);
     }
 
-    /// Whether input is ahead of its pace.
-    pub fn holds_input(&self) -> bool {
-        self.is_ahead_with(0.0)
+    /// Whether input is ahead of its pace. Batches that are large for that pace get through now and then even so.
+    pub fn holds_input(&self, cx: &Context) -> bool {
+        let is_recent = |it: &Saving| cx.now < it.input_at + LONGEST_HOLD;
+        self.is_ahead_with(0.0) && self.saving.as_ref().is_some_and(is_recent)
     }
 
     /// Whether it may be, once the batches that are being stored have committed. Or all that have been held would be
@@ -148,8 +182,9 @@ is_increment: pending.is_increment(),
             _ => 0,
         };
         self.saving.as_ref().is_some_and(|it| it.rate.is_some()) && {
-            let storing = part(cx.waiters.values().map(bytes).sum(), cx.state().retained_batch_bytes());
-            self.is_ahead_with(unsaved * storing * TAKERS.min(cx.voters().into()))
+            let storing =
+                part(cx.waiters.values().map(bytes).sum(), cx.state().retained_batch_bytes());
+            storing > 0.0 && self.is_ahead_with(unsaved * storing * TAKERS.min(cx.voters().into()))
         }
     }
 

@@ -82,7 +82,8 @@ impl RecoveryCost {
     }
 
     pub fn saved_before(&mut self, first: Epoch) {
-        self.bytes_per_second = self.pace.and_then(|it| it.bytes_per_second).or(self.bytes_per_second);
+        self.bytes_per_second =
+            self.pace.and_then(|it| it.bytes_per_second).or(self.bytes_per_second);
         self.lost = self.lost.split_off(&first);
         self.retain(|epoch| epoch >= first);
     }
@@ -108,7 +109,8 @@ impl RecoveryCost {
 
     /// Notes that the epochs before `end` are computed.
     pub fn follow(&mut self, cx: &Context, end: Epoch) {
-        self.bytes_per_second = self.bytes_per_second.or(self.pace.and_then(|it| it.bytes_per_second));
+        self.bytes_per_second =
+            self.bytes_per_second.or(self.pace.and_then(|it| it.bytes_per_second));
         let epochs = cx.state().first_epoch()..end;
         if self.computed.0 != epochs {
             self.computed = (epochs.clone(), weight_with_input(cx, epochs));
@@ -149,8 +151,7 @@ impl RecoveryCost {
     pub fn limit(&self, cx: &Context, record: &GenerationRecord) -> Duration {
         let members = record.members.len() as u32;
         let survivors = members.min(cx.fewest_nodes());
-        let restore = restore_time(cx, record, self.bytes_per_second)
-            .min(LONGEST_RESTORE);
+        let restore = restore_time(cx, record, self.bytes_per_second).min(LONGEST_RESTORE);
         ((RESTORE_AND_REPLAY - restore) * survivors / members).max(LONGEST_UNSAVED)
     }
 }

@@ -35,7 +35,10 @@ const INPUT_OF_TIGHT_ROOM_ONE_IN: u64 = 64;
 pub(crate) enum Save {
     /// It says why no increment will do.
     Full(Generation, &'static str),
-    Increment { generation: Generation, segments: u32 },
+    Increment {
+        generation: Generation,
+        segments: u32,
+    },
 }
 
 /// When the chain's owner may swap members.
@@ -294,7 +297,9 @@ impl Scheduler {
             None if self.only_increments_fit() => None,
             // The disks have room for two full saves, and a slower replica may be holding one of them.
             None if view.first_untrimmed() < view.first_unsaved() => None,
-            None => choose_saver(cx, announcer, &self.unable_to_read).map(|it| Save::Full(it, why_full)),
+            None => {
+                choose_saver(cx, announcer, &self.unable_to_read).map(|it| Save::Full(it, why_full))
+            }
         }
     }
 }

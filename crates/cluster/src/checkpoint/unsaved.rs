@@ -24,8 +24,8 @@ use crate::announce::Announcer;
 use crate::context::Context;
 use crate::placement::{Plan, first_epoch};
 use crate::timing::{
-    CLOSE_WHILE_SAVING, LONGEST_UNSAVED, PAUSE, STRANDED_AFTER, STRANDED_NEAR_THE_LIMIT_AFTER,
-    SAVE_DEADLINE, USUAL_PERIOD,
+    CLOSE_WHILE_SAVING, LONGEST_UNSAVED, PAUSE, SAVE_DEADLINE, STRANDED_AFTER,
+    STRANDED_NEAR_THE_LIMIT_AFTER, USUAL_PERIOD,
 };
 
 /// One failed checkpoint is not yet worth the replay that an earlier cut takes.
@@ -114,10 +114,9 @@ impl UnsavedWork {
             self.busy_at = cx.now;
         }
         // While no generation runs, the work is no less than it was.
-        self.share_of_limit =
-            self.find_share_of_limit(cx).unwrap_or(self.share_of_limit);
+        self.share_of_limit = self.find_share_of_limit(cx).unwrap_or(self.share_of_limit);
         self.pacing.follow(cx, self.share_of_limit);
-        if self.share_of_limit > HURRIED_FROM || self.pacing.holds_input() {
+        if self.share_of_limit > HURRIED_FROM || self.pacing.holds_input(cx) {
             self.wait.hurried_at.get_or_insert(cx.now);
         }
         if self.is_at_limit() && cx.state().checkpoints().closed_cut().is_none() {
@@ -248,8 +247,9 @@ impl UnsavedWork {
     fn follow_save(&mut self, cx: &Context) {
         let is_ready = cx.ledger.availability() == Availability::Ready;
         let saving = cx.state().checkpoints().closed_cut().zip(self.front.as_ref());
-        let is_computed = saving
-            .is_some_and(|(cut, front)| front.epoch > cut.epoch || front.arrival == Arrival::Unknown);
+        let is_computed = saving.is_some_and(|(cut, front)| {
+            front.epoch > cut.epoch || front.arrival == Arrival::Unknown
+        });
         self.wait.computed_at =
             (is_ready && is_computed).then(|| self.wait.computed_at.unwrap_or(cx.now));
     }
@@ -324,7 +324,8 @@ impl UnsavedWork {
 
     /// Whether a recovery has no time for more.
     pub fn is_at_limit(&self) -> bool {
-        let is_untimed = self.front.as_ref().is_some_and(|it| it.epoch < self.wait.too_much_before);
+        let front = self.front.as_ref().filter(|it| it.arrival != Arrival::Unknown);
+        let is_untimed = front.is_some_and(|it| it.epoch < self.wait.too_much_before);
         self.share_of_limit > 1.0 || self.wait.stopped_at.is_some() || is_untimed
     }
 
@@ -345,7 +346,7 @@ impl UnsavedWork {
         let needs_no_input =
             || cx.state().pending_checkpoint().is_none() || view.saver_awaiting_close().is_some();
         match view.closed_cut() {
-            Some(_) => self.is_at_limit() || self.pacing.holds_input(),
+            Some(_) => self.is_at_limit() || self.pacing.holds_input(cx),
             None => self.wait.stopped_at.is_some() && is_leader(cx) && needs_no_input(),
         }
     }

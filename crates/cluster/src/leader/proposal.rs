@@ -58,8 +58,11 @@ impl Proposal {
         let (first, open) = (cx.state().first_epoch(), cx.state().open_epoch());
         let percent = 100.0 * unsaved.share_of_limit();
         Some(CutDecision {
-            text: format!("{what}; epochs {first} to {open} are unsaved, which is {percent:.0}% of the limit"),
-            is_routine: matches!(self, Proposal::Plan(Save::Increment { .. })) && !unsaved.is_pressed(),
+            text: format!(
+                "{what}; epochs {first} to {open} are unsaved, which is {percent:.0}% of the limit"
+            ),
+            is_routine: matches!(self, Proposal::Plan(Save::Increment { .. }))
+                && !unsaved.is_pressed(),
         })
     }
 

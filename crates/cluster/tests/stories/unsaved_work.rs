@@ -1,6 +1,7 @@
 //! However long faults last, a recovery has only so much to do.
 
 mod limit;
+mod pacing;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -83,6 +84,9 @@ fn unsaved(world: &World) -> u64 {
 /// The chores that two nodes of three repeat in 25 s, and the few that are taken as that is reached.
 const MOST_UNSAVED: u64 = 54;
 
+/// The same for members that a bare majority could replace in full.
+const MOST_ON_A_MAJORITY: u64 = MOST_UNSAVED * 3 / 2;
+
 /// Offers node 0 a chore at a steady rate, whatever became of the last.
 #[derive(Default)]
 struct Producer {
@@ -113,6 +117,11 @@ impl Producer {
     }
 
     #[track_caller]
+    fn expect_no_wait_of_5_s(&self) {
+        assert!(self.most_in_a_row < 2 * 5, "refused {} times in a row", self.most_in_a_row);
+    }
+
+    #[track_caller]
     fn expect_no_refusal(&mut self, world: &mut World, seconds: u64) {
         let before = self.refused;
         self.run(world, seconds, |_| false);
@@ -126,8 +135,10 @@ fn fail_while_saving(world: &mut World, producer: &mut Producer, faults: u32) ->
     let fail = |fault| {
         world.hang_saves(0, true);
         assert!(producer.run(world, 30, |world| world.has_hung_save(0)));
-        world.kill(1 + fault % 2);
-        world.start(1 + fault % 2);
+        let members = world.members(0);
+        let node = members[(1 + fault as usize % 2).min(members.len() - 1)];
+        world.kill(node);
+        world.start(node);
         (unsaved(world), open(world))
     };
     (0..faults).map(fail).collect()
@@ -136,9 +147,11 @@ fn fail_while_saving(world: &mut World, producer: &mut Producer, faults: u32) ->
 #[test]
 fn faults_that_land_in_every_checkpoint_stop_making_recoveries_longer() {
     let (mut world, mut producer) = (with_chores(each_second), Producer::default());
+    fail_while_saving(&mut world, &mut producer, 8);
+    producer.expect_no_wait_of_5_s();
     let history = fail_while_saving(&mut world, &mut producer, 8);
     assert!(world.node(0).status().checkpoint.is_none(), "every checkpoint was lost");
-    assert!(history[7].0 <= 40 && history[7] == history[4], "{history:?}");
+    assert!(history[7].0 <= MOST_ON_A_MAJORITY && history[7].0 == history[5].0, "{history:?}");
 
     world.hang_saves(0, false);
     assert!(producer.run(&mut world, 30, |world| world.node(0).status().checkpoint.is_some()));
@@ -189,15 +202,18 @@ fn with_cargo(tune: fn(&mut Config)) -> World {
     world
 }
 
+fn send_until_taken(world: &mut World, batch: NewBatch) {
+    while let Err(why) = world.request(0, |node, now| node.submit(batch.clone(), now)) {
+        assert_eq!(why, Failure::Backpressure(Backpressure::Unsaved));
+        world.run_until(|world| world.node(0).admission().is_ok());
+    }
+}
+
 /// Sends each epoch's `chores` as fast as they are taken, and closes it.
 fn load(world: &mut World, epochs: u64, chores: u64) {
     for _ in 0..epochs {
         for sequence in (open(world) * 100..).take(chores as usize) {
-            let batch = job::chore(sequence);
-            while let Err(why) = world.request(0, |node, now| node.submit(batch.clone(), now)) {
-                assert_eq!(why, Failure::Backpressure(Backpressure::Unsaved));
-                world.run_until(|world| world.node(0).admission().is_ok());
-            }
+            send_until_taken(world, job::chore(sequence));
         }
         world.send_epoch(0);
     }
@@ -304,11 +320,17 @@ fn a_cluster_that_is_merely_behind_takes_input_up_to_the_limit() {
         load_and_wait(&mut world, 3);
     }
     let began = world.now;
-    while unsaved(&world) < 45 {
+    while unsaved(&world) < 36 {
         load(&mut world, 1, 3);
     }
     assert!(world.now < began + seconds(3), "input waited for {:?}", world.now - began);
     assert_eq!(world.node(0).admission(), Ok(()));
+    for sequence in (1 << 20..).take(9) {
+        let before = world.now;
+        send_until_taken(&mut world, job::chore(sequence));
+        assert!(world.now < before + seconds(5), "input waited for {:?}", world.now - before);
+    }
+    assert_eq!(unsaved(&world), 45);
     while world.node(0).admission().is_ok() {
         assert!(unsaved(&world) <= MOST_UNSAVED);
         load(&mut world, 1, 1);
@@ -345,9 +367,8 @@ fn a_bare_majority_on_a_grid_does_not_idle_for_a_save_that_cannot_end_in_time() 
     (0..6).for_each(|node| world.slow_saves(node, seconds(60)));
     let began = world.now;
     load(&mut world, 4, 12);
-    world.run_until(|world| world.node(0).status().has_too_much_unsaved);
-    assert!(world.now < began + seconds(15), "that is how long input would wait for the save");
     world.run_until(|world| world.node(0).admission().is_ok());
+    assert!(world.now < began + seconds(15), "input has waited for the save");
     assert!(backlog(&world) > 0, "input goes on before the workers run out");
 }
 
@@ -688,7 +709,7 @@ fn steady_input_is_computed_before_its_close_however_long_a_save_takes() {
         let epoch = open(&world) + 1;
         world.run_until(|world| open(world) == epoch);
         if world.node(0).admission() == Err(Backpressure::Unsaved) {
-            assert!(unsaved(&world) / 2 >= 45, "input is refused with under 15 s unsaved");
+            assert!(unsaved(&world) / 2 >= 36, "input waits with under 12 s unsaved");
             refused += 1;
             // The first save frees little, so input may wait for the rest of it and for the next.
             assert!(refused <= 2 * 60 - 45, "input has not resumed after two saves");
@@ -697,8 +718,10 @@ fn steady_input_is_computed_before_its_close_however_long_a_save_takes() {
         sequence += 1;
         let counted = NewBatch { input: "counted".into(), ..job::chore(sequence) };
         let rows = counted.rows as usize;
-        world.submit_at_once(vec![(0, job::chore(sequence)), (0, counted)]);
+        let is_taken =
+            world.submit_at_once(vec![(0, job::chore(sequence)), (0, counted)])[1].is_ok();
         world.run_for(seconds(3) / 4);
+        let rows = if is_taken { rows } else { 0 };
         assert_eq!((arrived.swap(0, Ordering::Relaxed), open(&world)), (rows, epoch));
         most_unsaved = most_unsaved.max(epoch - world.node(0).ledger().state().first_epoch().0);
     }
@@ -714,8 +737,9 @@ fn so_it_is_if_the_closes_come_unevenly() {
     for (sequence, millis) in (0..50).zip([750, 2000, 1200].into_iter().cycle()) {
         let counted = NewBatch { input: "counted".into(), ..job::chore(sequence) };
         let rows = counted.rows as usize;
-        world.submit_at_once(vec![(0, job::chore(sequence)), (0, counted)]);
         let epoch = world.send_rows(0);
+        send_until_taken(&mut world, job::chore(sequence));
+        send_until_taken(&mut world, counted);
         world.run_for(Duration::from_millis(millis));
         assert_eq!(arrived.swap(0, Ordering::Relaxed), rows, "in epoch {epoch}");
         world.close(0, epoch);
@@ -724,8 +748,11 @@ fn so_it_is_if_the_closes_come_unevenly() {
 
 #[test]
 fn the_checkpoint_that_input_waits_for_holds_back_no_close_and_needs_no_vote() {
-    let (mut world, mut producer) = (with_chores(each_second), Producer::default());
-    fail_while_saving(&mut world, &mut producer, 5);
+    let mut world = with_a_begun_epoch(|_| {});
+    world.hang_saves(0, true);
+    world.run_until(|world| backlog(world) == 0);
+    world.kill(2);
+    world.run_until(|world| !world.members(0).contains(&2));
     world.hang_saves(0, false);
     let epoch = Epoch(open(&world));
     world.close(0, epoch);
@@ -743,16 +770,12 @@ fn the_checkpoint_that_input_waits_for_holds_back_no_close_and_needs_no_vote() {
 fn a_member_that_never_saves_loses_its_workers_and_input_goes_on() {
     let (mut world, mut producer) = (with_chores(each_second), Producer::default());
     fail_while_saving(&mut world, &mut producer, 5);
-    assert_eq!(world.node(0).admission(), Err(Backpressure::Unsaved));
     assert!(producer.run(&mut world, 45, |world| world.node(0).status().has_too_much_unsaved));
-    producer.refused = 0;
-    assert!(producer.run(&mut world, 45, |world| world.node(0).status().checkpoint.is_some()));
-    assert!(!world.members(0).contains(&0));
-    producer.run(&mut world, 1, |_| false);
-    assert_eq!(world.node(0).admission(), Ok(()));
+    assert!(producer.run(&mut world, 45, |world| !world.members(0).contains(&0)));
+    assert!(producer.run(&mut world, 30, |world| world.node(0).status().checkpoint.is_some()));
     assert!(producer.run(&mut world, 15, |world| unsaved(world) < 10));
     producer.run(&mut world, 1, |_| false);
-    assert!(producer.refused < 2 * 15, "input was refused for over 15 s in all");
+    producer.expect_no_wait_of_5_s();
 
     producer.refused = 0;
     assert!(
@@ -775,19 +798,18 @@ fn epochs_that_are_computed_on_time_do_not_outrun_saves_of_a_minute() {
     world.run_until(|world| world.node(0).ledger().state().unannounced() > epoch);
 }
 
-/// Epochs are closed by hand, and hold keys. Two followers fail in turn with 12 s of work unsaved, so
+/// Epochs are closed by hand, and hold keys. Two followers fail in turn with 20 s of work unsaved, so
 /// that the replay is to end in a save, which hangs. Returns the second of them too.
 fn with_a_long_replay() -> (World, u32) {
-    let mut world = World::running(job::doing_chores(), 5, |_| {});
+    let mut world = with_an_unsaved_load(5, |_| {});
     let followers = Vec::from_iter((1..5).filter(|&node| node != world.leader(0)));
     world.hang_saves(0, true);
-    (0..4).for_each(|_| load_and_wait(&mut world, 9));
+    world.run_until(|world| backlog(world) == 0);
     let fail = |world: &mut World, node| {
         world.kill(node);
         world.run_until(|world| !world.members(0).contains(&node));
     };
     fail(&mut world, followers[0]);
-    world.send_epoch(0);
     world.run_until(|world| world.node(0).admission() == Err(Backpressure::Unsaved));
     fail(&mut world, followers[1]);
     assert_eq!(world.node(0).status().checkpointing, Some(Epoch(4)));
@@ -811,8 +833,9 @@ fn a_node_that_returns_after_the_replay_does_not_wait_for_the_save_without_end()
     let (mut world, node) = with_a_long_replay();
     world.run_for(seconds(20));
     world.start(node);
-    world.run_until(|world| world.node(node).admission() == Err(Backpressure::Unsaved));
-    world.run_until(|world| world.node(node).admission().is_ok());
+    world.run_until(|world| world.node(node).serving().is_ok());
+    world.run_for(seconds(5));
+    assert_eq!(world.node(node).admission(), Ok(()));
     assert!(!world.members(0).contains(&node) && world.node(0).status().checkpoint.is_none());
 }
 

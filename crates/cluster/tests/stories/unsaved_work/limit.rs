@@ -4,12 +4,9 @@ use tidewater_cluster::ledger::Ticket;
 use tidewater_cluster::{Backpressure, Config, Failure, NewBatch, NodeId};
 use tidewater_dataflow::{Epoch, encode_batch};
 
-use super::{MOST_UNSAVED, open};
+use super::{MOST_ON_A_MAJORITY, MOST_UNSAVED, open};
 use crate::world::World;
 use crate::{job, seconds};
-
-/// The same for members that a bare majority could replace in full.
-const MOST_ON_A_MAJORITY: u64 = MOST_UNSAVED * 3 / 2;
 
 fn by_hand(config: &mut Config) {
     (config.workers, config.checkpoints.chunk_bytes) = (12, 64 << 10);

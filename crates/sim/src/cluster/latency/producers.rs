@@ -77,7 +77,7 @@ impl Producers {
             awaits_all: false,
             tenants: None,
             waits: BTreeMap::new(),
-longest_wait: 0,
+            longest_wait: 0,
             random,
         }
     }

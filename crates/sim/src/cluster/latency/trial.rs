@@ -222,7 +222,7 @@ impl Trial {
             generations,
             saves,
             waits: producers.waits,
-longest_wait: producers.longest_wait,
+            longest_wait: producers.longest_wait,
             loss,
             catching_up,
             stall,
