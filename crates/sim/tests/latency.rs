@@ -183,22 +183,21 @@ fn run_slowly(flags: &str) -> Vec<Figures> {
     runs
 }
 
-/// Some rules begin to act only near the limit on unsaved work. Input must wait for the end of the second save.
+/// Some rules begin to act only near the limit on unsaved work. These saves are too slow for the input, so it must be
+/// paced during the second.
 #[test]
 fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
     let runs = run_slowly("--epochs 120");
     let wait = |it: &Figures| it.waits.values().sum::<u32>();
-    let waits_only_after = |it: &Figures, epoch| it.waits.keys().all(|it| it.0 > epoch);
-    let apply = |it: &Figures| it.worst(&[Step::Apply]);
     for figures in &runs {
-        assert!(waits_only_after(figures, 86), "input waits too soon");
-        assert!(wait(figures) <= 43, "input waits too long");
+        assert!(figures.waits.keys().all(|it| it.0 > 60), "input waits too soon");
+        assert!(wait(figures) <= 38, "input waits too long");
+        assert!(figures.longest_wait <= 5, "input stops");
         assert!(figures.saves >= 2 && (60..=85).contains(&figures.checkpoint_age()));
-        assert!(apply(figures) <= Duration::from_millis(110));
+        assert!(figures.mean(&[Step::Apply]) <= Duration::from_millis(68));
+        assert!(figures.worst(&[Step::Apply]) <= Duration::from_millis(130), "an epoch is held");
     }
-    assert!(median_of(&runs, |it| waits_only_after(it, 87)), "input waits too soon");
     assert!(median_of(&runs, wait) <= 30, "input waits too long");
-    assert!(median_of(&runs, apply) <= Duration::from_millis(100));
 }
 
 fn assert_recovered(figures: &Figures) {

@@ -297,9 +297,8 @@ impl Scheduler {
             None if self.only_increments_fit() => None,
             // The disks have room for two full saves, and a slower replica may be holding one of them.
             None if view.first_untrimmed() < view.first_unsaved() => None,
-            None => {
-                choose_saver(cx, announcer, &self.unable_to_read).map(|it| Save::Full(it, why_full))
-            }
+            None => choose_saver(cx, announcer, demand.is_wanted, &self.unable_to_read)
+                .map(|it| Save::Full(it, why_full)),
         }
     }
 }
@@ -328,11 +327,13 @@ fn patient_budget(cx: &Context) -> Duration {
     cx.config.checkpoints.replay_budget.max(LONG_REPLAY)
 }
 
-/// Of the generations that keep up, the one that is seldom first has least to lose. But if data is
-/// unreadable, one that is at all behind may never get further.
+/// Of the generations that keep up, the one that is seldom first has least to lose. But a save that `is_wanted` soon
+/// should not wait for the leader, which has least time for its share. And if data is unreadable, a generation that is
+/// at all behind may never get further.
 fn choose_saver(
     cx: &Context,
     announcer: &Announcer,
+    is_wanted: bool,
     unable_to_read: &[Generation],
 ) -> Option<Generation> {
     let is_readable = cx.state().unreadable_blobs() == 0;
@@ -341,6 +342,9 @@ fn choose_saver(
     let furthest = || {
         cx.generations().max_by_key(|it| (announcer.unfinished_in(it), can_go_on(it.generation)))
     };
-    let loser = keeping_up.min_by_key(|record| announcer.recent_wins(record.generation));
+    let has_leader =
+        |it: &GenerationRecord| it.members.iter().any(|member| member.node == cx.node());
+    let loser = keeping_up
+        .min_by_key(|it| (is_wanted && has_leader(it), announcer.recent_wins(it.generation)));
     loser.or_else(furthest).map(|record| record.generation)
 }
