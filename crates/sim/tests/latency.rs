@@ -188,11 +188,11 @@ fn run_slowly(flags: &str) -> Vec<Figures> {
 #[test]
 fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
     let runs = run_slowly("--epochs 120");
-    let wait = |it: &Figures| it.waits.values().sum::<u32>();
+    let wait = |it: &Figures| it.waits.values().sum::<Duration>().as_secs();
     for figures in &runs {
         assert!(figures.waits.keys().all(|it| it.0 > 60), "input waits too soon");
         assert!(wait(figures) <= 38, "input waits too long");
-        assert!(figures.longest_wait <= 5, "input stops");
+        assert!(figures.longest_wait <= Duration::from_secs(5), "input stops");
         assert!(figures.saves >= 2 && (60..=85).contains(&figures.checkpoint_age()));
         assert!(figures.mean(&[Step::Apply]) <= Duration::from_millis(68));
         assert!(figures.worst(&[Step::Apply]) <= Duration::from_millis(130), "an epoch is held");

@@ -49,6 +49,8 @@ pub fn catch_up_until(
     mut is_over: impl FnMut(&Simulation, bool) -> bool,
 ) -> Result<u64, Violation> {
     (producers.await_saves, producers.awaits_all, producers.may_wait) = (true, true, true);
+    // A node takes the batches that it holds as soon as it may.
+    producers.looks_every = HURRIED_EPOCH / 4;
     let (began, mut epoch) = (sim.now(), first);
     loop {
         let due = (origin + PERIOD * (epoch + 1 - first) as u32).max(sim.now() + HURRIED_EPOCH);

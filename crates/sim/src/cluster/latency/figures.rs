@@ -196,10 +196,10 @@ pub struct Figures {
     pub generations: u64,
     /// How many checkpoints were sealed during the timed epochs.
     pub saves: u64,
-    /// The epochs whose input had to wait for a save, and for how many periods.
-    pub waits: BTreeMap<Epoch, u32>,
-    /// The most periods for which any one batch waited.
-    pub longest_wait: u32,
+    /// The epochs whose input had to wait for a save, and for how long.
+    pub waits: BTreeMap<Epoch, Duration>,
+    /// The longest that any one batch waited.
+    pub longest_wait: Duration,
     /// What followed the loss of a member, if the run had one.
     pub loss: Option<LossFigures>,
     /// How long a backlog took to clear, if the run had one.
@@ -265,12 +265,12 @@ impl fmt::Display for Figures {
                 "epoch {epoch}: {all:.0} ms {steps:.0?}, root {root}, {checkpoint_age} unsaved"
             )?;
         }
-        for (epoch, periods) in &self.waits {
-            writeln!(f, "the input of epoch {epoch} waited {periods} s for a save")?;
+        for (epoch, time) in &self.waits {
+            writeln!(f, "the input of epoch {epoch} waited {time:?} for a save")?;
         }
-        if self.longest_wait > 0 {
-            let (in_all, longest) = (self.waits.values().sum::<u32>(), self.longest_wait);
-            writeln!(f, "Input waited {in_all} s in all, and no batch over {longest} s.")?;
+        if !self.longest_wait.is_zero() {
+            let (in_all, longest) = (self.waits.values().sum::<Duration>(), self.longest_wait);
+            writeln!(f, "Input waited {in_all:?} in all, and no batch over {longest:?}.")?;
         }
         let sum = |steps: &[Step]| ms(self.sorted(steps).into_iter().sum());
         let mut row = |name: &str, steps: &[Step]| {

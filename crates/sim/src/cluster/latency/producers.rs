@@ -56,10 +56,11 @@ pub struct Producers {
     pub awaits_all: bool,
     /// Present on noisy machines.
     pub tenants: Option<Tenants>,
-    /// For how many periods each epoch has been put off by that.
-    pub waits: BTreeMap<Epoch, u32>,
-    /// The most periods for which any one batch has waited.
-    pub longest_wait: u32,
+    /// How often they then look whether the wait is over. Whole periods keep the epochs in their rhythm.
+    pub looks_every: Duration,
+    /// For how long each epoch has been put off by that, and the longest that any one batch has.
+    pub waits: BTreeMap<Epoch, Duration>,
+    pub longest_wait: Duration,
     random: Random,
 }
 
@@ -77,7 +78,8 @@ impl Producers {
             awaits_all: false,
             tenants: None,
             waits: BTreeMap::new(),
-            longest_wait: 0,
+            longest_wait: Duration::ZERO,
+            looks_every: PERIOD,
             random,
         }
     }
@@ -111,7 +113,7 @@ impl Producers {
         arrivals.sort_by_key(|&(at, ..)| at);
         for (at, producer, request) in arrivals {
             let (node, is_batch) = (self.nodes[producer], matches!(request, Request::Batch(_)));
-            let delay = PERIOD * self.waits.get(&epoch).copied().unwrap_or(0);
+            let delay = self.waits.get(&epoch).copied().unwrap_or_default();
             sim.run_for((at + delay).saturating_sub(sim.now()))?;
             if self.await_saves && is_batch {
                 self.await_a_save(sim, node, epoch)?;
@@ -148,19 +150,25 @@ impl Producers {
         Ok(())
     }
 
-    /// Waits for whole periods, so that the epochs keep their rhythm.
     fn await_a_save(&mut self, sim: &mut Simulation, node: NodeId, epoch: Epoch) -> Verdict {
         let awaits_all = self.awaits_all;
         let is_awaited = |why| awaits_all || why == Backpressure::Unsaved;
-        let mut waited = 0;
+        let mut waited = Duration::ZERO;
         while let Some(why) = sim.world.node(node).admission().err().filter(|&it| is_awaited(it)) {
-            waited += 1;
+            waited += self.looks_every;
             self.longest_wait = self.longest_wait.max(waited);
-            let periods = self.waits.entry(epoch).or_default();
-            *periods += 1;
-            Promise::Completion.require(*periods <= 120, || "input waits for good".into())?;
-            sim.run_for(PERIOD)?;
-            log_progress(sim, node, format_args!("epoch {epoch} waits at node {node} ({why:?})"));
+            let in_all = self.waits.entry(epoch).or_default();
+            *in_all += self.looks_every;
+            Promise::Completion
+                .require(*in_all <= seconds(120), || "input waits for good".into())?;
+            sim.run_for(self.looks_every)?;
+            if waited.subsec_nanos() == 0 {
+                log_progress(
+                    sim,
+                    node,
+                    format_args!("epoch {epoch} waits at node {node} ({why:?})"),
+                );
+            }
             self.tenants.iter_mut().for_each(|it| it.follow(&mut sim.world));
         }
         Ok(())

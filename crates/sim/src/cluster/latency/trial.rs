@@ -156,8 +156,9 @@ impl Trial {
         let (mut first_unsaved, mut checkpoint_age) = (Epoch(0), 0);
         let (mut unsaved_at_half_time, mut spell) = (Epoch(0), None);
         for epoch in (1..=last).map(Epoch) {
-            let due_for =
-                |it: &Producers| start + PERIOD * (epoch.0 as u32 + it.waits.values().sum::<u32>());
+            let due_for = |it: &Producers| {
+                start + PERIOD * epoch.0 as u32 + it.waits.values().sum::<Duration>()
+            };
             producers.send(sim, epoch, due_for(&producers))?;
             let due = due_for(&producers);
             let state = sim.world.node(NodeId(0)).ledger().state();
