@@ -34,8 +34,9 @@ struct Outlook {
     /// The time since the close of the first cut after the last seal, and how many saves have been undone since.
     waited: Duration,
     undone: u32,
-    /// How many times as slow saves are for want of nodes.
+    /// How many times as slow saves are for want of nodes, and were when this one began.
     slowdown: f64,
+    first_slowdown: f64,
     is_increment: bool,
 }
 
@@ -50,6 +51,7 @@ fn allowed_rate(outlook: Outlook) -> Option<f64> {
         waited,
         undone,
         slowdown,
+        first_slowdown,
         is_increment,
     } = outlook;
     let left = match progress < TELLING_PROGRESS {
@@ -67,7 +69,7 @@ fn allowed_rate(outlook: Outlook) -> Option<f64> {
     [(unsaved, left), stays]
         .into_iter()
         .filter(|&(work, _)| work > from.max(PRESSED_FROM))
-        .map(|(work, time)| ((1.0 - work).max(0.0), time))
+        .map(|(work, time)| ((1.0 - work).max(0.0), time.mul_f64(slowdown / first_slowdown)))
         .filter(|&(room, time)| ROOM_KEPT_FOR.mul_f64(room) < time)
         .map(|(room, time)| room / time.as_secs_f64())
         .reduce(f64::min)
@@ -95,6 +97,7 @@ struct Saving {
     closed_at: Duration,
     /// What it sends, where a full save with no coding is 1.
     size: f64,
+    slowdown: f64,
     /// As of the last tick.
     rate: Option<f64>,
     /// The work that input has brought beyond that rate, as of this time and so much retained input.
@@ -127,6 +130,7 @@ impl Pacing {
                 cut,
                 closed_at: cx.now,
                 size,
+                slowdown: slowdown(cx),
                 rate: None,
                 excess: 0.0,
                 counted: (cx.now, bytes),
@@ -162,6 +166,7 @@ impl Pacing {
             waited: cx.now - since,
             undone: self.undone,
             slowdown: slowdown(cx),
+            first_slowdown: saving.slowdown,
             is_increment: pending.is_increment(),
         };
         // It takes a walk through every chunk, which a cluster at ease is spared.
@@ -211,4 +216,52 @@ fn progress_of_the_slowest(cx: &Context, pending: &Checkpoint) -> f64 {
     }
     let with_workers = members.into_iter().filter(|it| it.1 > 1);
     with_workers.map(|(stored, all)| part(stored as u64, all as u64)).fold(1.0, f64::min)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const fn seconds(count: u64) -> Duration {
+        Duration::from_secs(count)
+    }
+
+    /// Half way through a full save of 40 s.
+    const HALF_WAY: Outlook = Outlook {
+        unsaved: 0.8,
+        after_cut: 0.4,
+        elapsed: seconds(20),
+        progress: 0.5,
+        expected: seconds(40),
+        waited: seconds(20),
+        undone: 0,
+        slowdown: 1.0,
+        first_slowdown: 1.0,
+        is_increment: false,
+    };
+
+    #[test]
+    fn the_room_is_spread_over_the_rest_of_the_save() {
+        assert!((allowed_rate(HALF_WAY).unwrap() - 0.2 / 20.0).abs() < 1e-9);
+        assert_eq!(allowed_rate(Outlook { unsaved: 1.2, ..HALF_WAY }), Some(0.0));
+    }
+
+    #[test]
+    fn input_is_free_until_the_save_is_hurried_and_once_it_is_nearly_done() {
+        assert_eq!(allowed_rate(Outlook { unsaved: 0.7, progress: 0.25, ..HALF_WAY }), None);
+        assert_eq!(allowed_rate(Outlook { progress: 0.9, ..HALF_WAY }), None);
+    }
+
+    #[test]
+    fn a_save_that_frees_little_leaves_room_for_the_next() {
+        let rate = allowed_rate(Outlook { after_cut: 0.8, ..HALF_WAY }).unwrap();
+        assert!((rate - 0.2 / 60.0).abs() < 1e-9);
+    }
+
+    #[test]
+    fn a_bare_majority_paces_early_and_only_until_the_others_are_back() {
+        let bare = Outlook { unsaved: 0.5, slowdown: 10.0, first_slowdown: 10.0, ..HALF_WAY };
+        assert!(allowed_rate(bare).is_some());
+        assert_eq!(allowed_rate(Outlook { unsaved: 0.8, slowdown: 1.0, ..bare }), None);
+    }
 }
