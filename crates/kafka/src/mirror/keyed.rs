@@ -5,6 +5,7 @@ use std::io::Write;
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 
+use super::emptying::EmptyTable;
 use crate::catching_up::Overtaken;
 use crate::encoding::Change;
 use crate::record::Found;
@@ -18,6 +19,8 @@ pub struct Keyed {
     /// The records after which the links may differ from the table.
     pub doubts: Vec<(Found, Doubt)>,
     pub overtaken: Overtaken,
+    /// The snapshots of empty tables that have counted.
+    pub empty_tables: Vec<EmptyTable>,
 }
 
 /// Why only a new snapshot can show that the links equal the table.
@@ -27,6 +30,14 @@ pub enum Doubt {
         "the snapshot that ends here cannot remove the rows that it lacks, since it was read out of Debezium's order"
     )]
     PassedSnapshot,
+    #[error(
+        "this change has passed the notification of a snapshot that found the table empty, so the rows from before that cannot be removed"
+    )]
+    PassedEmptySnapshot,
+    #[error(
+        "the snapshot that ends here is to remove the rows that it lacks, but no notification of Debezium's shows that all its rows have reached the topic (none are missing if a transform leaves some out, or if Debezium is too old to count them)"
+    )]
+    ShortSnapshot,
     #[error(
         "this truncation reached Kafka after later changes, and the rows before it cannot be told from theirs"
     )]
@@ -39,6 +50,19 @@ pub enum Doubt {
         "another MySQL server has taken up a transaction in its middle, so its repeats cannot be told from its rest"
     )]
     SplitTransaction,
+    /// It stands only if the partition's records from this offset on [confirm it](crate::resumption).
+    #[error(
+        "after a pause, a MySQL transaction that has changed a row twice makes one of its changes again, so this may be another server's repeat"
+    )]
+    ResumedTransaction(i64),
+    #[error(
+        "this snapshot read a PostgreSQL standby, and Debezium never writes the changes that a standby has received and not yet applied (no other snapshot is needed if there were none, or if it has just made its slot)"
+    )]
+    SnapshotOfStandby,
+    #[error(
+        "this is the only row of its snapshot, and is not marked as the last, so the rows that the snapshot lacks may have to go or to stay (a blocking snapshot of this table alone marks it)"
+    )]
+    LoneRow,
     #[error(
         "another MySQL server has repeated changes after a snapshot, which may have been of a replica that lacked them"
     )]
@@ -51,7 +75,8 @@ pub enum Doubt {
 
 impl Keyed {
     pub fn new() -> Self {
-        Self { csv: HEADER.into(), doubts: Vec::new(), overtaken: Overtaken::default() }
+        let (doubts, overtaken, empty_tables) = Default::default();
+        Self { csv: HEADER.into(), doubts, overtaken, empty_tables }
     }
 
     pub fn has_rows(&self) -> bool {
