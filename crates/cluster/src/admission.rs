@@ -12,7 +12,7 @@ use tidewater_ledger::{
 };
 
 use crate::announce::Announcer;
-use crate::checkpoint::{DiskSpace, UnsavedWork};
+use crate::checkpoint::{DiskSpace, UnsavedWork, is_ahead_of_its_pace};
 use crate::context::Context;
 use crate::execution::Runtime;
 use crate::health::FailureDetector;
@@ -184,6 +184,8 @@ pub(crate) fn check(
         Err(Backpressure::Memory(shortage))
     } else if let Some(why) = too_far_behind(cx, announcer, unsaved) {
         Err(why)
+    } else if is_ahead_of_its_pace(cx, news) {
+        Err(Backpressure::Unsaved)
     } else if runtime.is_some_and(|it| it.is_congested(cx)) && cx.generations().count() == 1 {
         Err(Backpressure::Backlog(cx.node()))
     } else {
@@ -208,7 +210,8 @@ pub(crate) fn holds_epoch_timer(
     unsaved: &UnsavedWork,
 ) -> bool {
     let state = cx.state();
-    too_far_behind(cx, announcer, unsaved).is_some()
+    let is_paced = unsaved.most_input(cx).is_some_and(|most| state.retained_batch_bytes() > most);
+    (is_paced || too_far_behind(cx, announcer, unsaved).is_some())
         && state.batch_bytes_from(state.open_epoch()) == 0
 }
 
@@ -222,7 +225,7 @@ fn too_far_behind(
     if behind > cx.config.max_unannounced_epochs {
         Some(Backpressure::Unannounced(behind))
     } else {
-        unsaved.holds_next_batch(cx).then_some(Backpressure::Unsaved)
+        unsaved.holds_input(cx).then_some(Backpressure::Unsaved)
     }
 }
 

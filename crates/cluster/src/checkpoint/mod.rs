@@ -31,6 +31,7 @@ pub(crate) use self::delegation::store_for_member;
 pub(crate) use self::haste::queue_at;
 pub(crate) use self::increments::Pressure;
 pub(crate) use self::lookahead::generation_to_limit;
+pub(crate) use self::pacing::is_ahead_of_its_pace;
 pub(crate) use self::recovery_cost::Pace;
 pub(crate) use self::replay_cuts::replay_cuts;
 pub(crate) use self::restorer::Restorer;

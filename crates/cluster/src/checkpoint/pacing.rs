@@ -3,6 +3,9 @@
 //!
 //! So a save that will end in time delays nothing, and a slower one slows input without stopping it. Input stops only
 //! at the [limit](super::UnsavedWork). Work is counted in shares of that limit throughout.
+//!
+//! **The leader alone sets the pace.** Nodes' estimates differ, and one with a lower pace than the rest would take
+//! nothing, since they would use it all up.
 
 use std::time::Duration;
 
@@ -11,14 +14,16 @@ use tidewater_progress::{Epoch, SegmentSet, WorkerId};
 
 use super::cost::{expansion, slowdown};
 use super::haste::{HURRIED_FROM, PRESSED_FROM};
+use super::recovery_cost::is_leader;
 use crate::context::{Context, Waiter};
 use crate::placement::placement;
+use crate::protocol::HeartbeatReply;
 use crate::timing::{LONGEST_HOLD, PACED_BURST, ROOM_KEPT_FOR, SAVE_DEADLINE};
 
 /// With less progress than this, a save's time so far was mostly spent on getting to its cut.
 const TELLING_PROGRESS: f64 = 0.25;
 /// Nodes take batches side by side, and see each other's only once they commit. Each allows for so many like itself.
-const TAKERS: f64 = 8.0;
+const TAKERS: u64 = 8;
 
 /// All that the decision rests on.
 #[derive(Clone, Copy, Debug)]
@@ -170,33 +175,32 @@ impl Pacing {
             is_increment: pending.is_increment(),
         };
         // It takes a walk through every chunk, which a cluster at ease is spared.
-        saving.rate = (unsaved > PRESSED_FROM).then(outlook).and_then(allowed_rate);
+        saving.rate =
+            (is_leader(cx) && unsaved > PRESSED_FROM).then(outlook).and_then(allowed_rate);
     }
 
-    /// Whether input is ahead of its pace. Batches that are large for that pace get through now and then even so.
-    pub fn holds_input(&self, cx: &Context) -> bool {
-        let is_recent = |it: &Saving| cx.now < it.input_at + LONGEST_HOLD;
-        self.is_ahead_with(0.0) && self.saving.as_ref().is_some_and(is_recent)
+    /// The most input that the ledger may retain just now, if input is paced. Batches that are large for the pace get
+    /// through now and then even so.
+    pub fn most_input(&self, cx: &Context, unsaved: f64) -> Option<u64> {
+        let Saving { rate, excess, input_at, .. } = *self.saving.as_ref()?;
+        let more = rate? * PACED_BURST.as_secs_f64() - excess;
+        let more = if cx.now < input_at + LONGEST_HOLD { more } else { more.max(0.0) };
+        Some((cx.state().retained_batch_bytes() as f64 * (1.0 + more / unsaved)) as u64)
     }
+}
 
-    /// Whether it may be, once the batches that are being stored have committed. Or all that have been held would be
-    /// taken at once, and the next would wait for as long as they all take.
-    pub fn awaits_commits(&self, cx: &Context, unsaved: f64) -> bool {
-        let bytes = |waiter: &Waiter| match *waiter {
-            Waiter::Submit { bytes, .. } => bytes as u64,
-            _ => 0,
-        };
-        self.saving.as_ref().is_some_and(|it| it.rate.is_some()) && {
-            let storing =
-                part(cx.waiters.values().map(bytes).sum(), cx.state().retained_batch_bytes());
-            storing > 0.0 && self.is_ahead_with(unsaved * storing * TAKERS.min(cx.voters().into()))
-        }
-    }
-
-    fn is_ahead_with(&self, more: f64) -> bool {
-        let Some(Saving { rate: Some(rate), excess, .. }) = self.saving else { return false };
-        excess + more > rate * PACED_BURST.as_secs_f64()
-    }
+/// Whether input is ahead of the pace in the leader's `news`, or may be once the batches that are being stored have
+/// committed. Otherwise all that have been held would be taken at once, and the next would wait for them all.
+pub(crate) fn is_ahead_of_its_pace(cx: &Context, news: &HeartbeatReply) -> bool {
+    let bytes = |waiter: &Waiter| match *waiter {
+        Waiter::Submit { bytes, .. } => bytes as u64,
+        _ => 0,
+    };
+    let is_saving = || cx.state().checkpoints().closed_cut().is_some();
+    news.sections.most_input.filter(|_| is_saving()).is_some_and(|most| {
+        let storing = cx.waiters.values().map(bytes).sum::<u64>();
+        cx.state().retained_batch_bytes() + storing * TAKERS.min(cx.voters().into()) > most
+    })
 }
 
 fn part(bytes: u64, of: u64) -> f64 {

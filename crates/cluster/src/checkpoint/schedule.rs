@@ -287,10 +287,12 @@ impl Scheduler {
         }
         let why_full = match owner {
             None => "no generation knows what has changed since the last",
+            Some(_) if increment.is_some() => "the owner of the chain has stood still",
             Some(_) if input_waits => "input waits for room on the disks",
             Some(_) => "an increment would need every image, or more room",
         };
-        match increment {
+        let is_passed_over = |it| tight.is_none() && self.laggard.is_passed_over(cx, announcer, it);
+        match increment.filter(|&(owner, _)| !is_passed_over(owner)) {
             Some((owner, segments)) => {
                 Some(Save::Increment { generation: owner.generation, segments })
             }

@@ -116,7 +116,7 @@ impl UnsavedWork {
         // While no generation runs, the work is no less than it was.
         self.share_of_limit = self.find_share_of_limit(cx).unwrap_or(self.share_of_limit);
         self.pacing.follow(cx, self.share_of_limit);
-        if self.share_of_limit > HURRIED_FROM || self.pacing.holds_input(cx) {
+        if self.share_of_limit > HURRIED_FROM || self.most_input(cx).is_some() {
             self.wait.hurried_at.get_or_insert(cx.now);
         }
         if self.is_at_limit() && cx.state().checkpoints().closed_cut().is_none() {
@@ -346,14 +346,14 @@ impl UnsavedWork {
         let needs_no_input =
             || cx.state().pending_checkpoint().is_none() || view.saver_awaiting_close().is_some();
         match view.closed_cut() {
-            Some(_) => self.is_at_limit() || self.pacing.holds_input(cx),
+            Some(_) => self.is_at_limit(),
             None => self.wait.stopped_at.is_some() && is_leader(cx) && needs_no_input(),
         }
     }
 
-    /// Whether this node's next batch waits, for that reason or since those before it may have used up the pace.
-    pub fn holds_next_batch(&self, cx: &Context) -> bool {
-        self.holds_input(cx) || self.pacing.awaits_commits(cx, self.share_of_limit)
+    /// The most input that the ledger may retain just now, if this node leads and input is paced.
+    pub fn most_input(&self, cx: &Context) -> Option<u64> {
+        self.pacing.most_input(cx, self.share_of_limit)
     }
 
     /// Since when input has waited, if the checkpoint that it waits for is planned at the open epoch.

@@ -13,7 +13,7 @@ use crate::protocol::{Backpressure, Bottleneck, HeartbeatReply, ReplySections};
 const MOST_LEFT_OUT: usize = 32;
 
 /// An earlier format has no such news.
-const ROOM_FOR_HISTORY_FORMAT: u32 = 20;
+const HISTORY_AND_PACE_FORMAT: u32 = 20;
 
 /// The news that follows the `last`.
 pub(super) fn gather(
@@ -59,9 +59,12 @@ pub(super) fn gather(
         left_out: last.left_out.clone(),
         moves: last.moves.clone(),
         sections: ReplySections {
+            most_input: unsaved
+                .most_input(cx)
+                .filter(|_| cx.state().format() >= HISTORY_AND_PACE_FORMAT),
             room_for_history: space
                 .room_for_history(cx)
-                .filter(|_| cx.state().format() >= ROOM_FOR_HISTORY_FORMAT),
+                .filter(|_| cx.state().format() >= HISTORY_AND_PACE_FORMAT),
         },
     }
 }

@@ -36,6 +36,7 @@ tidewater_ledger::sections! {
         // 47 to 49: builds.
 
         // 50 to 59: checkpoints.
+        50 => most_input: Option<u64>,
 
         // 60 to 69: admission.
         61 => room_for_history: Option<u64>,

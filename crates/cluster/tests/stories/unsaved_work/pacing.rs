@@ -1,8 +1,11 @@
 //! A slow save slows input, and does not stop it.
 
+use tidewater_cluster::NewBatch;
+use tidewater_dataflow::encode_batch;
+
 use super::{MOST_UNSAVED, Producer, each_second, unsaved, with_chores};
-use crate::seconds;
 use crate::world::World;
+use crate::{job, seconds};
 
 /// With saves of four times `chunk_seconds`, after so many seconds of input.
 fn with_saves_of(chunk_seconds: u64, seconds_of_input: u64) -> (World, Producer) {
@@ -34,4 +37,29 @@ fn the_leader_says_why_it_saves_in_full() {
     let decision = world.act(world.leader(0), |node, _| node.take_cut_decision()).unwrap();
     assert!(decision.text.contains("in full, since no generation knows"), "{decision:?}");
     assert!(!decision.is_routine);
+}
+
+/// A node that held input by its own estimate would get no turn while the others took it.
+#[test]
+fn every_node_gets_its_turn_whatever_it_estimates() {
+    let mut world = World::running(job::doing_chores_at_once(), 3, each_second);
+    let strict = (world.leader(0) + 1) % 3;
+    (0..3).for_each(|node| world.slow_saves(node, seconds(15)));
+    (0..3).for_each(|node| world.share_one_core(node, if node == strict { 5 } else { 4 }));
+    let mut has_paced = false;
+    for sequence in 0..20 {
+        let agree = |world: &World| {
+            (1..3).all(|it| world.node(it).admission() == world.node(0).admission())
+        };
+        let is_under =
+            |world: &World| (0..3).all(|it| world.node(it).status().percent_unsaved < 100);
+        let end = world.now + seconds(2);
+        world.run_until(|world| agree(world) || !is_under(world) || world.now >= end);
+        assert!(world.now < end, "one node holds input, and another takes it");
+        has_paced |= is_under(&world) && world.node(strict).admission().is_err();
+        let batch = NewBatch { rows: 1, payload: encode_batch(&[0u64]), ..job::chore(sequence) };
+        world.act(world.leader(0), |node, now| node.submit(batch, now));
+        world.run_until(|world| world.now >= end);
+    }
+    assert!(has_paced);
 }
