@@ -1,10 +1,80 @@
 # Pacing input for a slow save
 
 **Durability and recovery.** Keep some room below the limit for each second that a save still needs, and give input that
-room evenly. Input stops only at the limit.
+room evenly, at a pace that the leader sets. Input stops only at the limit.
+
+## The problem
+
+Input was either fully on or fully off. A cluster that saved too slowly ran up to the limit on unsaved work, and then took
+nothing until the seal. That lasted for 44 s on [a bare majority of 128](a-bare-majority-under-load.md). Five more rules
+stopped input early after a failure, and let it go on again if the save took too long.
+
+## The rule
+
+[`allowed_rate`](../crates/cluster/src/checkpoint/pacing.rs) is a pure function. A save's time left comes from the
+segments that its slowest member has stored, or early on from the last save. A sixtieth of the limit is kept for each of
+those seconds. Once the room is less than that, input gets it evenly. The same holds for the work after the cut, which
+stays unsaved through the next save.
+
+The leader turns that rate into a ceiling on the input that the ledger retains, and sends it with its replies to
+heartbeats. Some input is let in every 3 s in any case. The limit itself is unchanged, and every node still enforces it.
+
+It replaces `Wait::{is_too_much, is_in_vain}`, `Saving::is_overdue`, `work_of_a_recovery`, `work_behind_the_saver`,
+`backlog` and `WAIT_FOR_REPLAY_AND_SAVE`, and two cases of a laggard's patience. **It did not need fewer constants, as we
+had hoped:** it has five, and only one went.
+
+## What it gains and costs
+
+These are single runs of `sim latency`. A pair is before → after.
+
+| Run | Seeds | The longest wait of a batch, s | Cost |
+|---|---|---|---|
+| `--machines 16 --slowdown 6 --full-saves --await-saves --epochs 120` | 0 to 4 | 34, 37, 26, 23, 25 → at most 3 | The same wait in all, but from epoch 67 on, and not 87 |
+| `--machines 48 --replicas 3 --slowdown 2 --weight 256 --shape ordinary --epochs 8 --freeze --thaw 60` | 11, 12 | 29, 33 → BARE_WAIT | On time 55, 64 → BARE_ON_TIME s after the return |
+
+So a cluster that is limited by its saves takes a little less in all, since some room is unused at each seal. After
+repeated faults that each undo a save, the unsaved work now creeps up to the limit, where it used to stop at half of it.
+
+## What failed
+
+- **Pacing from half of the limit, always.** Saves have large fixed costs and long tails, so the room that was kept went
+  unused. The first run above waited for 50 s in all, against 35.
+- **A time left of ten times the time so far,** while no chunk was stored. Stories took 30 chores where 54 fit.
+- **Counting only committed input.** Each opening let a whole epoch in, and then nothing for 15 s. A node now counts its
+  own batches that are being stored, eight times over.
+- **A limit that followed the speed of the save.** It fell by a third when the first chunks were timed, below the work
+  that it had let in. It now goes by the speed at the last seal.
+- **Each node pacing by its own estimate.** See the real machines below.
+- **Never giving up a cut whose saver makes progress.** An owner that restores over slow links then keeps a quick replica
+  from saving for as long as that takes, and `a_replica_that_is_behind_the_kept_closing_times…` fails. So it does if a
+  stalled owner is not passed over. We kept both rules. But the owner's patience no longer shrinks near the limit, which
+  is what [gave up an increment for a full save](bugs/moving-the-owner-refused-input.md) at the worst moment.
+- **Delegates among 16 nodes,** to spare the member that is short of CPU. The wait in all fell from 37 to 33 s, and the
+  median epoch rose by up to 7 ms. We left them off.
 
 ## On 64 machines
 
 **The question.** With 33 real machines of 64 under the full load, does input ever stop for 5 s, and how soon after the
 others return are epochs on time? The simulator's producers send one batch after another, and its replays are quicker
 than real ones. Processes on one machine send fragments for next to nothing, so their saves are never this slow.
+
+**The runs.** One of each `quick` build, on the same machines of 4 cores, with 92 workers, two replicas and eight producers. They had
+`--freeze-at 15 --thaw-after 50 --epochs 125 -- --shape ordinary --scale 1 --seed 40417`. Such machines are virtual, and
+differ up to twofold. They took 46 core-hours, of which 8 went on a start that we could not use.
+
+| | No pacing | Each node paces by its own estimate |
+|---|--:|--:|
+| The median epoch before the fault, ms | About 130 | About 160 |
+| The furthest behind, s | 14 | **30** |
+| The longest time with next to no input, s | 3 | **7** |
+| Latency usual again after the return, s | 13 | 35 |
+
+**That first version was worse than none.** At this size the survivors nearly keep up without pacing. The leader's estimate was just short
+of pacing, and a third of the nodes had estimates just beyond it. They counted all input against their pace, and the
+other nodes used it up, so they took nothing. The epoch that waited for them closed 15 s late. No simulated run had
+shown it as clearly, since those producers all wait for whichever is held.
+
+## On 24 machines
+
+**The question.** Now that the leader alone sets the pace, do real producers still starve, and does input stop for 5 s
+where saves are far too slow? Links that are held to 160 Mbit/s make them so on few machines.

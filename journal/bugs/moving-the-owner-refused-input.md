@@ -46,6 +46,7 @@ not the full save. The fix has not been run on real machines.
 
 ## What remains
 
+- The patience no longer shrinks near the limit, and input is [paced](../pacing-input.md) while the owner is waited for.
 - An owner that has time only for its replay is now [moved once its new members have fetched
   ahead](../the-last-member-of-a-save.md). One that has no time even for that still stays on its slow machines.
 - A restore is judged by the speed of saves. One that takes far longer can still cost a full save.
