@@ -85,6 +85,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [one-handshake](one-handshake.md) | Let the ledger decide when a connection opens, on the proof of a ping and not of a sleep, so that a resumed machine can be simulated. |
 | [one-way-to-plan](one-way-to-plan.md) | We built a single ledger command that plans any checkpoint, and have not merged it. |
 | [overlay](overlay.md) | Above 128 nodes, bundle all control traffic over one grid, and go round a relay that gives no receipt. |
+| [pacing-input](pacing-input.md) | Keep some room below the limit for each second that a save still needs, and give input that room evenly, at a pace that the leader sets. Input stops only at the limit. |
 | [path-to-a-close](path-to-a-close.md) | Linger for company, relay, and send the close along with the last batch. |
 | [pushing-large-batches](pushing-large-batches.md) | A taker sends a batch of up to 4 MiB straight to the members that will feed it. |
 | [quarantine](quarantine.md) | A log that is given up is kept with its fragments, and raises an alarm. |

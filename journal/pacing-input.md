@@ -5,9 +5,9 @@ room evenly, at a pace that the leader sets. Input stops only at the limit.
 
 ## The problem
 
-Input was either fully on or fully off. A cluster that saved too slowly ran up to the limit on unsaved work, and then took
-nothing until the seal. That lasted for 44 s on [a bare majority of 128](a-bare-majority-under-load.md). Five more rules
-stopped input early after a failure, and let it go on again if the save took too long.
+Input was either fully on or fully off. A cluster that saved too slowly ran up to the limit on unsaved work, and then
+took nothing until the seal. That lasted for 44 s on [a bare majority of 128](a-bare-majority-under-load.md). Five more
+rules stopped input early after a failure, and let it go on again if the save took too long.
 
 ## The rule
 
@@ -20,8 +20,8 @@ The leader turns that rate into a ceiling on the input that the ledger retains, 
 heartbeats. Some input is let in every 3 s in any case. The limit itself is unchanged, and every node still enforces it.
 
 It replaces `Wait::{is_too_much, is_in_vain}`, `Saving::is_overdue`, `work_of_a_recovery`, `work_behind_the_saver`,
-`backlog` and `WAIT_FOR_REPLAY_AND_SAVE`, and two cases of a laggard's patience. **It did not need fewer constants, as we
-had hoped:** it has five, and only one went.
+`backlog` and `WAIT_FOR_REPLAY_AND_SAVE`, and two cases of a laggard's patience. **It did not need fewer constants, as
+we had hoped:** it has five, and only one went.
 
 ## What it gains and costs
 
@@ -30,9 +30,9 @@ These are single runs of `sim latency`. A pair is before → after.
 | Run | Seeds | The longest wait of a batch, s | Cost |
 |---|---|---|---|
 | `--machines 16 --slowdown 6 --full-saves --await-saves --epochs 120` | 0 to 4 | 34, 37, 26, 23, 25 → at most 3 | The same wait in all, but from epoch 67 on, and not 87 |
-| `--machines 48 --replicas 3 --slowdown 2 --weight 256 --shape ordinary --epochs 8 --freeze --thaw 60` | 11, 12 | 29, 33 → BARE_WAIT | On time 55, 64 → BARE_ON_TIME s after the return |
+| `--machines 48 --replicas 3 --slowdown 2 --weight 256 --shape ordinary --epochs 8 --freeze --thaw 60` | 11, 12 | 29, 33 → 2.2, 4.7 | On time 55, 64 → 57, 60 s after the return |
 
-So a cluster that is limited by its saves takes a little less in all, since some room is unused at each seal. After
+A cluster that is limited by its saves can take up to a tenth less in all, since some room is unused at each seal. After
 repeated faults that each undo a save, the unsaved work now creeps up to the limit, where it used to stop at half of it.
 
 ## What failed
@@ -45,10 +45,11 @@ repeated faults that each undo a save, the unsaved work now creeps up to the lim
 - **A limit that followed the speed of the save.** It fell by a third when the first chunks were timed, below the work
   that it had let in. It now goes by the speed at the last seal.
 - **Each node pacing by its own estimate.** See the real machines below.
-- **Never giving up a cut whose saver makes progress.** An owner that restores over slow links then keeps a quick replica
-  from saving for as long as that takes, and `a_replica_that_is_behind_the_kept_closing_times…` fails. So it does if a
-  stalled owner is not passed over. We kept both rules. But the owner's patience no longer shrinks near the limit, which
-  is what [gave up an increment for a full save](bugs/moving-the-owner-refused-input.md) at the worst moment.
+- **Never giving up a cut whose saver makes progress.** An owner that restores over slow links then keeps a quick
+  replica from saving for as long as that takes, and `a_replica_that_is_behind_the_kept_closing_times…` fails. So it
+  does if a stalled owner is not passed over. We kept both rules. But the owner's patience no longer shrinks near the
+  limit, which is what [gave up an increment for a full save](bugs/moving-the-owner-refused-input.md) at the worst
+  moment.
 - **Delegates among 16 nodes,** to spare the member that is short of CPU. The wait in all fell from 37 to 33 s, and the
   median epoch rose by up to 7 ms. We left them off.
 
@@ -58,9 +59,10 @@ repeated faults that each undo a save, the unsaved work now creeps up to the lim
 others return are epochs on time? The simulator's producers send one batch after another, and its replays are quicker
 than real ones. Processes on one machine send fragments for next to nothing, so their saves are never this slow.
 
-**The runs.** One of each `quick` build, on the same machines of 4 cores, with 92 workers, two replicas and eight producers. They had
-`--freeze-at 15 --thaw-after 50 --epochs 125 -- --shape ordinary --scale 1 --seed 40417`. Such machines are virtual, and
-differ up to twofold. They took 46 core-hours, of which 8 went on a start that we could not use.
+**The runs.** One of each `quick` build, on the same machines of 4 cores, with 92 workers, two replicas and eight
+producers. They had `--freeze-at 15 --thaw-after 50 --epochs 125 -- --shape ordinary --scale 1 --seed 40417`. Such
+machines are virtual, and differ up to twofold. They took 46 core-hours, of which 8 went on a start that we could not
+use.
 
 | | No pacing | Each node paces by its own estimate |
 |---|--:|--:|
@@ -69,10 +71,10 @@ differ up to twofold. They took 46 core-hours, of which 8 went on a start that w
 | The longest time with next to no input, s | 3 | **7** |
 | Latency usual again after the return, s | 13 | 35 |
 
-**That first version was worse than none.** At this size the survivors nearly keep up without pacing. The leader's estimate was just short
-of pacing, and a third of the nodes had estimates just beyond it. They counted all input against their pace, and the
-other nodes used it up, so they took nothing. The epoch that waited for them closed 15 s late. No simulated run had
-shown it as clearly, since those producers all wait for whichever is held.
+**That first version was worse than none.** At this size the survivors nearly keep up without pacing. The leader's
+estimate was just short of pacing, and a third of the nodes had estimates just beyond it. They counted all input against
+their pace, and the other nodes used it up, so they took nothing. The epoch that waited for them closed 15 s late. No
+simulated run had shown it as clearly, since those producers all wait for whichever is held.
 
 ## On 24 machines
 

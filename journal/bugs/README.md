@@ -319,6 +319,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [ignoring-a-busy-account-took-quadratic-time](ignoring-a-busy-account-took-quadratic-time.md) | Ignoring a busy account took quadratic time |
 | [ignoring-all-columns-dropped-op-and-until](ignoring-all-columns-dropped-op-and-until.md) | `--ignore '*'` turned keyed deletes into links |
 | [incremental-snapshot-doubled-rows](incremental-snapshot-doubled-rows.md) | An incremental snapshot doubled every row |
+| [input-stopped-for-a-whole-save](input-stopped-for-a-whole-save.md) | Input stopped for the whole of a slow save |
 | [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
 | [input-was-taken-for-a-layout-that-did-not-run-yet](input-was-taken-for-a-layout-that-did-not-run-yet.md) | After `set-replicas` or `add-node`, input was taken for a layout that did not run yet |
 | [interrupted-grow-could-not-be-run-again](interrupted-grow-could-not-be-run-again.md) | An interrupted `grow` could not be run again |

@@ -34,10 +34,10 @@ for the bounds on each seed and for the table above, and had the guard for two r
 medians as strict as the old bounds or stricter, and a single seed looser. To be as strict in that too, seed 0 would
 have to meet its old bounds again, which is left to do.
 
-**Why the long save's wait had two values.** The seed decides who leads. If the leader is in the replica that saves, it is
-129% busy and not 111%, and its share ends each save 10 s late. The wait is what two saves take beyond 88 epochs, so that
-turned 25 s into 37 or more. A full save that is pressing now goes to a replica without the leader. Eight seeds then gave
-23 to 32 s. Doing so for every full save gave 25 to 26 s, but made the median epoch 15 ms slower.
+**Why the long save's wait had two values.** The seed decides who leads. If the leader is in the replica that saves, it
+is 129% busy and not 111%, and its share ends each save 10 s late. The wait is what two saves take beyond 88 epochs, so
+that turned 25 s into 37 or more. A full save that is pressing now goes to a replica without the leader. Eight seeds
+then gave 23 to 32 s. Doing so for every full save gave 25 to 26 s, but made the median epoch 15 ms slower.
 
 Since [input is paced](../pacing-input.md), that guard has other bounds. No seed may wait for over 38 s in all, where it
 was 43, and no batch for over 5 s. Input may wait from epoch 61 on, where it was 87, since pacing must begin before the
