@@ -33,8 +33,12 @@ const INPUT_OF_TIGHT_ROOM_ONE_IN: u64 = 64;
 
 /// A checkpoint to plan at the first epoch that its saver cannot have closed.
 pub(crate) enum Save {
-    Full(Generation),
-    Increment { generation: Generation, segments: u32 },
+    /// It says why no increment will do.
+    Full(Generation, &'static str),
+    Increment {
+        generation: Generation,
+        segments: u32,
+    },
 }
 
 /// When the chain's owner may swap members.
@@ -281,6 +285,12 @@ impl Scheduler {
         if !holds_back_input && !slack.is_some_and(is_due) {
             return None;
         }
+        let why_full = match owner {
+            None => "no generation knows what has changed since the last",
+            Some(_) if increment.is_some() => "the owner of the chain has stood still",
+            Some(_) if input_waits => "input waits for room on the disks",
+            Some(_) => "an increment would need every image, or more room",
+        };
         let is_passed_over = |it| tight.is_none() && self.laggard.is_passed_over(cx, announcer, it);
         match increment.filter(|&(owner, _)| !is_passed_over(owner)) {
             Some((owner, segments)) => {
@@ -289,7 +299,8 @@ impl Scheduler {
             None if self.only_increments_fit() => None,
             // The disks have room for two full saves, and a slower replica may be holding one of them.
             None if view.first_untrimmed() < view.first_unsaved() => None,
-            None => choose_saver(cx, announcer, &self.unable_to_read).map(Save::Full),
+            None => choose_saver(cx, announcer, demand.is_wanted, &self.unable_to_read)
+                .map(|it| Save::Full(it, why_full)),
         }
     }
 }
@@ -318,11 +329,13 @@ fn patient_budget(cx: &Context) -> Duration {
     cx.config.checkpoints.replay_budget.max(LONG_REPLAY)
 }
 
-/// Of the generations that keep up, the one that is seldom first has least to lose. But if data is
-/// unreadable, one that is at all behind may never get further.
+/// Of the generations that keep up, the one that is seldom first has least to lose. But a save that `is_wanted` soon
+/// should not wait for the leader, which has least time for its share. And if data is unreadable, a generation that is
+/// at all behind may never get further.
 fn choose_saver(
     cx: &Context,
     announcer: &Announcer,
+    is_wanted: bool,
     unable_to_read: &[Generation],
 ) -> Option<Generation> {
     let is_readable = cx.state().unreadable_blobs() == 0;
@@ -331,6 +344,9 @@ fn choose_saver(
     let furthest = || {
         cx.generations().max_by_key(|it| (announcer.unfinished_in(it), can_go_on(it.generation)))
     };
-    let loser = keeping_up.min_by_key(|record| announcer.recent_wins(record.generation));
+    let has_leader =
+        |it: &GenerationRecord| it.members.iter().any(|member| member.node == cx.node());
+    let loser = keeping_up
+        .min_by_key(|it| (is_wanted && has_leader(it), announcer.recent_wins(it.generation)));
     loser.or_else(furthest).map(|record| record.generation)
 }
