@@ -2,8 +2,8 @@
 """How much of its budget a node uses at the first lasting refusal, and its peak when all those links then go.
 
 Run it from the project's root, with TIDEWATER naming a built program. The arguments are parts of the cases' names.
-Sightings lapse over a year, or all at one `midnight`, or last `forever`, which is until 2102. Links and keys are removed
-in batches, until a floor fits. MIB is the budget. With NODES=3, one node dies before the links go.
+Sightings lapse over a year, or all at one `midnight`, or last `forever`, which is until 2102. Links and keys are
+removed in batches, until a floor fits. MIB is the budget. With NODES=3, one node dies before the links go.
 """
 
 import itertools

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Three small nodes are filled until they refuse input, are read heavily, and lose one. None may halt or pass its budget.
+"""Three small nodes are filled up, are read heavily, and lose one. None may halt or pass its budget.
 
 An argument that is a number is a seed. It chooses the ids, the shapes and a limit, and fills the nodes with every input
 that adds. Every input that reworks or removes then follows, and the lapse of everything. Removals must be taken.
