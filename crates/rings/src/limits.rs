@@ -51,6 +51,8 @@ pub struct Limits {
     pub page: u32,
     /// About how many link ends a read takes at a time.
     pub ends: usize,
+    /// A shard that has shrunk gives back the memory of each run of so many unused slots or trees.
+    pub blanked: u32,
     /// Roughly how many messages a worker handles before it gives its thread back.
     pub step: usize,
 }
@@ -80,6 +82,7 @@ impl Default for Limits {
             listed_one_in: 64,
             page: 1 << 16,
             ends: 1 << 17,
+            blanked: 1 << 15,
             step: 1 << 13,
         }
     }
@@ -118,6 +121,7 @@ impl Limits {
             workers_a_second_middle: 1,
             sparse_ports: [0, 8, 1 << 21][(mix(random.get_seed()) >> 8) as usize % 3],
             ends: [3, 40, 1 << 17][(mix(random.get_seed()) >> 24) as usize % 3],
+            blanked: [2, 2, 6, 1 << 15][(mix(random.get_seed()) >> 32) as usize % 4],
             narrow_ports: [2, 5, 50, u32::MAX][(mix(random.get_seed()) >> 16) as usize % 4],
         }
     }

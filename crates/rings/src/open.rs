@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use crate::change::mix;
 use crate::directory::PREFETCHED;
-use crate::forest::Tier;
+use crate::forest::{Tier, Unused};
 use crate::graph::{Graph, Vertex};
 use crate::ids::{Home, Slot};
 use crate::look_up::Ring;
@@ -41,6 +41,12 @@ pub struct Open {
     departures: Vec<(u64, Option<Home>)>,
     arrivals: Vec<(u64, Ring)>,
     homes: Vec<(u64, Home)>,
+    /// Whether the cluster's format has blank slots, and so whether the shard may give memory back.
+    pub may_shrink: bool,
+    /// Whether it is to, though nothing else may be left to carry out.
+    shrinks: bool,
+    /// What it has yet to give back. That comes last, since all else can use a slot again.
+    given_back: Option<Unused>,
 }
 
 /// Takes up to so many from the end of a list, and shows them to `each`. Returns how many.
@@ -57,6 +63,10 @@ impl Open {
     }
 
     pub fn has_any_to_carry_out(&self) -> bool {
+        self.has_any_decided() || self.shrinks || self.given_back.is_some()
+    }
+
+    fn has_any_decided(&self) -> bool {
         let heard = self.departures.len() + self.arrivals.len() + self.homes.len();
         self.closes_seams || self.unused.len() + self.moves.len() + heard > 0
     }
@@ -65,6 +75,10 @@ impl Open {
     /// that get another home are added to `leaving`.
     pub fn carry_out(&mut self, cx: &mut Context, leaving: &mut Vec<Slot>) {
         let (shard, journal, mut room) = (&mut cx.shard, cx.history.journal(), cx.limits.step);
+        if self.given_back.is_some() {
+            self.given_back.take_if(|it| shard.give_back(it));
+            return;
+        }
         if take(&mut self.closes_seams) {
             shard.forest.close_seams(cx.limits.sweep, cx.epoch.0, journal);
         }
@@ -85,8 +99,9 @@ impl Open {
         });
         take(&mut self.arrivals).into_iter().for_each(|it| journal.arrival(it.0, it.1));
         take_last(&mut self.homes, room, |homes| shard.rehome(homes, journal));
-        if !self.has_any_to_carry_out() {
-            *self = Self::default();
+        if !self.has_any_decided() {
+            let given_back = self.may_shrink.then(|| shard.shrink()).flatten();
+            *self = Self { given_back, ..Self::default() };
         }
     }
 
@@ -166,6 +181,7 @@ impl Phase for Open {
             self.unswept = bound(cx.epoch.0 % sweep)..bound(cx.epoch.0 % sweep + 1);
             self.closes_seams = true;
         }
+        self.shrinks = self.may_shrink && cx.shard.has_shrunk();
     }
 
     fn work(&mut self, cx: &mut Context, out: &mut Vec<Message>) -> Option<usize> {

@@ -155,6 +155,13 @@ impl<V: Copy + Default + PartialEq> Table<V> {
         }
     }
 
+    /// Gives back the room of each part that is under half full.
+    pub fn shrink(&mut self) {
+        for part in self.parts.iter_mut().filter(|it| it.room() > 2 * (WAYS + it.len)) {
+            part.resize(WAYS + part.len * 4 / 3, None, &self.hasher);
+        }
+    }
+
     #[cold]
     fn split(&mut self) {
         let old = replace(&mut self.parts, vec![Part::default(); PARTS]);
@@ -240,8 +247,10 @@ mod tests {
                 table.set(id, step);
                 model.insert(id, step);
             }
-            if step == 1000 {
-                table.reserve(4000);
+            if step % 50_000 == 1000 {
+                table.reserve(100_000 * usize::from(step > 1000) + 4000);
+            } else if step % 50_000 == 2000 {
+                table.shrink();
             }
         }
         assert_eq!(table.len(), model.len());

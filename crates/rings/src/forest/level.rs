@@ -71,7 +71,7 @@ pub struct Work {
     pub moved: Vec<u32>,
     /// If it [has heirs](Level::has_heirs): the vertices that this repair has placed, each with the other tree that it was in.
     pub arrivals: Vec<(u32, u32)>,
-    free_trees: Vec<u32>,
+    pub(super) free_trees: Vec<u32>,
     smallest: Smallest,
     /// The small trees that have lost their smallest id, and wait to be searched together.
     stale: Vec<u32>,

@@ -13,9 +13,11 @@
 //! | One tier's vertices and trees, and their totals | `level`, `least` |
 //! | How a tier is mended | `repair`, `roots`, `heirs`, `uprooting` |
 //! | The two tiers together | `tiers`, `seams` |
+//! | Giving memory back | `blanks` |
 
 #[cfg(test)]
 pub mod audit;
+mod blanks;
 mod budget;
 mod heirs;
 mod least;
@@ -32,6 +34,7 @@ pub mod trial;
 mod uprooting;
 mod witness;
 
+pub use blanks::Unused;
 pub use budget::Cursor;
 pub use tiers::{Forest, SavedForest};
 pub use tree::{Bounds, Totals, Tree};

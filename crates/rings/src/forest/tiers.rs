@@ -6,6 +6,7 @@ use std::sync::Arc;
 use parking_lot::{Mutex, MutexGuard};
 use tidewater_dataflow::Scope;
 
+use super::blanks::Unused;
 use super::budget::Cursor;
 use super::heirs::keep_numbers;
 use super::level::{Level, SavedLevel, Weight};
@@ -219,6 +220,23 @@ impl<'a> Forest<'a> {
     pub fn push(&mut self, vertex: Vertex) -> u32 {
         assert!(!self.is_repairing() && self.lower.weights.is_empty());
         self.lower.push(vertex)
+    }
+
+    /// The runs of at least `least` that the lower tier does not use. Its `free_slots` are put in order.
+    pub fn unused(&mut self, free_slots: &mut Vec<u32>, least: u32) -> Unused {
+        assert!(!self.is_repairing());
+        Unused::of(&mut self.lower, free_slots, least)
+    }
+
+    /// Blanks about so many of those elements, and returns whether it has finished.
+    pub fn blank_some(&mut self, unused: &mut Unused, most: u32) -> bool {
+        unused.blank_some(&mut self.lower, most)
+    }
+
+    /// Must come before a free slot is used again.
+    #[inline]
+    pub fn unblank(&mut self, slot: u32) {
+        self.lower.graph.unblank(slot);
     }
 
     /// Adds a vertex whose totals are given by [`Self::weigh`]. A forest's vertices are all of one kind.

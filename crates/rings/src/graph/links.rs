@@ -1,5 +1,6 @@
 //! Reads and changes links. No element is written unless it changes, since each one written is saved.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use parking_lot::{Mutex, MutexGuard};
@@ -89,6 +90,50 @@ impl Graph<'_> {
     pub fn at(&self, slot: u32) -> &Vertex {
         tally::count();
         &self.vertices[slot as usize]
+    }
+
+    /// Whether a slot is not in use.
+    #[inline]
+    pub fn is_free(&self, slot: u32) -> bool {
+        self.at(slot).is(Vertex::FREE) || self.is_blank(slot)
+    }
+
+    /// Whether a slot has given up its bytes. Account 0's vertex can be all zeros too, but there is only one of it. So
+    /// slots are blanked in pairs, and never the first pair.
+    #[inline]
+    pub fn is_blank(&self, slot: u32) -> bool {
+        let is_zero = |slot: u32| self.vertices.get(slot as usize) == Some(&Vertex::default());
+        is_zero(slot) && slot > 1 && is_zero(slot ^ 1)
+    }
+
+    /// Blanks the whole pairs among some free slots.
+    pub fn blank(&mut self, slots: Range<u32>) {
+        assert!(slots.clone().all(|it| self.is_free(it)));
+        self.vertices.zero(slots.start.next_multiple_of(2)..slots.end & !1);
+    }
+
+    /// Must come before a free slot is used again.
+    #[inline]
+    pub fn unblank(&mut self, slot: u32) {
+        if self.is_blank(slot) {
+            [slot, slot ^ 1].into_iter().for_each(|it| self.at_mut(it).set(Vertex::FREE, true));
+        }
+    }
+
+    /// Joins the unused lists that adjoin, and returns the places of those with room for at least `least` neighbours.
+    pub fn join_unused_lists(&mut self, least: u32) -> Vec<Range<u32>> {
+        self.cache.free = FreeLists::between(&self.vertices, self.lists.len());
+        self.cache.free.rooms().filter(|it| it.len() >= least as usize).collect()
+    }
+
+    /// No vertex may have its list there.
+    pub fn blank_lists(&mut self, places: Range<u32>) {
+        self.lists.zero(places);
+    }
+
+    pub fn release_zeros(&mut self) {
+        self.vertices.release_zeros();
+        self.lists.release_zeros();
     }
 
     #[inline]

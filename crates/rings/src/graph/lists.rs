@@ -2,6 +2,8 @@
 //!
 //! A short list has its neighbours first, and anything after them. A long one is a hash table, whose unused places are 0.
 
+use std::ops::Range;
+
 use tidewater_dataflow::Cells;
 
 use super::vertex::Vertex;
@@ -100,6 +102,12 @@ impl FreeLists {
         self.classes ^= u32::from(starts.is_empty()) << found;
         (class..found).for_each(|rest| self.give(first + (1 << rest), rest));
         Some(first)
+    }
+
+    /// Where each lies.
+    pub fn rooms(&self) -> impl Iterator<Item = Range<u32>> {
+        let by_class = (0..).zip(&self.starts);
+        by_class.flat_map(|(class, starts)| starts.iter().map(move |&it| it..it + (1 << class)))
     }
 
     /// The starts of some lists that will soon be taken.

@@ -25,7 +25,7 @@ impl Vertex {
     /// Another shard has a copy of the account.
     pub const SHARED: u8 = 1;
     pub const HUB: u8 = 2;
-    /// Its slot is not in use.
+    /// Its slot is not in use. Nor is a [blank](super::Graph::is_blank) one.
     pub const FREE: u8 = 4;
     /// The forest and the graph never read this one.
     pub const SPARE: u8 = 8;

@@ -31,6 +31,7 @@ impl Member {
     const GHOST: u32 = 1;
     const WHOLE: u32 = 2;
 
+    /// Its slot must not be blank.
     #[inline]
     pub fn of(vertex: &Vertex) -> Self {
         if vertex.is(Vertex::FREE) {
@@ -51,7 +52,8 @@ impl Member {
 
     #[inline]
     pub fn now(shard: &Shard, slot: Slot) -> Self {
-        if slot == 0 { Self::default() } else { Self::of(shard.forest.graph().at(slot)) }
+        let graph = shard.forest.graph();
+        if slot == 0 || graph.is_blank(slot) { Self::default() } else { Self::of(graph.at(slot)) }
     }
 
     #[inline]

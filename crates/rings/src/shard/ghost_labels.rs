@@ -51,6 +51,10 @@ impl GhostLabels<'_> {
         narrow.chain(self.wide(slot).iter().map(|&it| Label::from_bits(it)))
     }
 
+    pub fn release_zeros(&mut self) {
+        self.only.release_zeros();
+    }
+
     #[inline]
     pub fn count(&self, slot: Slot) -> usize {
         self.narrow(slot).len() + self.wide(slot).len()

@@ -5,6 +5,7 @@ use smallvec::SmallVec;
 
 use super::{Derived, Shard, Witness};
 use crate::fetch::GROUP;
+use crate::forest::Unused;
 use crate::graph::Vertex;
 use crate::ids::{Home, Slot};
 use crate::message::{Message, Row};
@@ -14,6 +15,7 @@ impl Shard<'_> {
     pub fn begin_epoch(&mut self) -> Vec<Slot> {
         let Derived { slots, sharing, counts, .. } = &mut *self.derived;
         sharing.begin_epoch();
+        slots.note_size();
         (*counts, slots.made) = Default::default();
         let mut emptied = std::mem::take(&mut slots.emptied);
         let mut seen =
@@ -26,8 +28,8 @@ impl Shard<'_> {
     pub fn give_up(&mut self, slots: &[Slot], unused: &mut Vec<Slot>, out: &mut Vec<Message>) {
         slots.iter().for_each(|&it| self.forest.graph().prefetch_vertex(it));
         for &slot in slots {
-            let vertex = *self.forest.graph().at(slot);
-            if vertex.has_ends() || vertex.is_linked() || vertex.is(Vertex::FREE | Vertex::SPARE) {
+            let (vertex, is_free) = (*self.forest.graph().at(slot), self.forest.graph().is_free(slot));
+            if vertex.has_ends() || vertex.is_linked() || vertex.is(Vertex::SPARE) || is_free {
                 continue;
             }
             unused.push(slot);
@@ -48,6 +50,25 @@ impl Shard<'_> {
             group.iter().for_each(|&it| self.prefetch_slot(graph.at(it).id));
             group.iter().for_each(|&it| self.derived.slots.free(&mut self.forest, it, witness));
         }
+    }
+
+    pub fn has_shrunk(&self) -> bool {
+        self.derived.slots.has_shrunk(self.saved.limits.blanked)
+    }
+
+    /// What it no longer uses, if it has shrunk by enough to give that memory back.
+    pub fn shrink(&mut self) -> Option<Unused> {
+        self.derived.slots.shrink(&mut self.forest, self.saved.limits.blanked)
+    }
+
+    /// Gives back a step's worth of that, and returns whether it has finished.
+    pub fn give_back(&mut self, unused: &mut Unused) -> bool {
+        let has_finished = self.forest.blank_some(unused, self.saved.limits.step as u32);
+        if has_finished {
+            self.derived.sharing.release_zeros();
+            self.ghosts.release_zeros();
+        }
+        has_finished
     }
 
     /// Gives accounts other homes, as far as this shard's copies of them go. Each gets a vertex if that is here.

@@ -81,6 +81,10 @@ impl Sharing {
         self.early = Map::default();
     }
 
+    pub fn release_zeros(&mut self) {
+        self.told.release_zeros();
+    }
+
     pub fn tree_of_port(&self, port: Port) -> Option<(Tier, u32)> {
         self.ports.tree(port)
     }

@@ -1,10 +1,14 @@
 //! Which slot each account has on this worker, and which slots are free. One scan of the graph rebuilds all of it.
 
 use crate::fetch::upcoming;
-use crate::forest::{Forest, Witness};
+use crate::forest::{Forest, Unused, Witness};
 use crate::graph::Vertex;
 use crate::ids::{Home, Slot};
 use crate::table::Table;
+
+/// A shard has shrunk once it has lost one in so many of its accounts, and at least one for so many of its slots.
+const LOST_ONE_IN: usize = 4;
+const LOST_OF_SLOTS_ONE_IN: usize = 256;
 
 pub struct Slots {
     index: Table<Slot>,
@@ -13,23 +17,26 @@ pub struct Slots {
     pub emptied: Vec<Slot>,
     /// How many accounts have been given their vertex here.
     pub made: u64,
+    /// The most that have been in use as an epoch opened, since memory was last given back, and how many were then.
+    most: usize,
+    kept: usize,
 }
 
 impl Slots {
     pub fn of(forest: &Forest, secret: u64) -> Self {
         let (graph, index) = (forest.graph(), Table::new(secret));
-        let mut slots = Self { index, free: Vec::new(), emptied: Vec::new(), made: 0 };
-        let end = graph.len();
-        slots.index.reserve(end as usize);
+        let (end, (free, emptied)) = (graph.len(), Default::default());
+        let most = end.saturating_sub(1) as usize;
+        let mut slots = Self { index, free, emptied, made: 0, most, kept: most };
+        slots.index.reserve((1..end).filter(|&it| !graph.is_free(it)).count());
         for slot in (1..end).rev() {
             if let Some(ahead) = slot.checked_sub(16) {
                 slots.index.prefetch(graph.at(ahead).id);
             }
-            let vertex = graph.at(slot);
-            if vertex.is(Vertex::FREE) {
+            if graph.is_free(slot) {
                 slots.free.push(slot);
             } else {
-                slots.index.set(vertex.id, slot);
+                slots.index.set(graph.at(slot).id, slot);
                 slots.note_if_unused(forest, slot);
             }
         }
@@ -64,7 +71,10 @@ impl Slots {
             let vertex = home.map_or(Vertex::at_home(account), |it| Vertex::ghost(account, it));
             upcoming(&self.free).iter().for_each(|&it| forest.graph().prefetch_vertex(it));
             let slot = match self.free.pop() {
-                Some(slot) => slot,
+                Some(slot) => {
+                    forest.unblank(slot);
+                    slot
+                }
                 None => forest.push(unused()),
             };
             forest.update(slot, witness, |it| *it = vertex);
@@ -86,6 +96,28 @@ impl Slots {
         self.index.remove(forest.graph().at(slot).id);
         forest.update(slot, witness, |it| it.set(Vertex::FREE, true));
         self.free.push(slot);
+    }
+
+    /// Call it as an epoch opens, before any slot is freed.
+    pub fn note_size(&mut self) {
+        self.most = self.most.max(self.len());
+    }
+
+    /// Whether so many slots have been freed that a scan for runs of at least `least` is worth its cost. A few accounts
+    /// can keep all runs short, so the loss of the last one counts too.
+    pub fn has_shrunk(&self, least: u32) -> bool {
+        let (len, free) = (self.len(), self.free.len());
+        let enough = (self.most / LOST_ONE_IN).max((len + free) / LOST_OF_SLOTS_ONE_IN);
+        free >= least as usize && (len + enough < self.most || (len == 0 && self.kept > 0))
+    }
+
+    /// If so, shrinks the index, and lists those runs.
+    pub fn shrink(&mut self, forest: &mut Forest, least: u32) -> Option<Unused> {
+        self.has_shrunk(least).then(|| {
+            (self.most, self.kept) = (self.len(), self.len());
+            self.index.shrink();
+            forest.unused(&mut self.free, least)
+        })
     }
 }
 

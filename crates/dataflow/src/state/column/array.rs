@@ -54,6 +54,26 @@ impl<T: Pod> Array<T> {
         self.len = self.len.max(len);
     }
 
+    /// Gives the system back each huge page that has only zeros. No element changes. A smaller part would come back
+    /// in small pages, which are slow.
+    #[allow(unsafe_code, reason = "memmap2 cannot tell that the pages hold nothing")]
+    pub fn release_zeros(&mut self) {
+        #[cfg(target_os = "linux")]
+        if let Memory::Mapped(map) = &self.memory {
+            let first = map.as_ptr().align_offset(HUGE_PAGE);
+            let is_zero = |some: &[u8]| some.iter().fold(0, |any, it| any | it) == 0;
+            let end = (self.len * size_of::<T>()).min(map.len() - HUGE_PAGE + 1);
+            for start in (first..end).step_by(HUGE_PAGE) {
+                if map[start..][..HUGE_PAGE].chunks(4096).all(is_zero) {
+                    let advice = memmap2::UncheckedAdvice::DontNeed;
+                    // SAFETY: the mapping is private and anonymous, so the page goes on reading as zeros.
+                    // A refusal costs only memory.
+                    let _ = unsafe { map.unchecked_advise_range(advice, start, HUGE_PAGE) };
+                }
+            }
+        }
+    }
+
     pub(super) fn truncate(&mut self, len: usize) {
         bytemuck::fill_zeroes(&mut self[len..]);
         self.len = len;

@@ -40,7 +40,7 @@ use crate::WorkerId;
 /// A handle on one worker's array that the engine saves and restores; see
 /// [`Scope::column`](crate::Scope::column). Clones share the array.
 ///
-/// It holds up to `u32::MAX` elements, and never shrinks. Checkpoints have the bytes of the elements,
+/// It holds up to `u32::MAX` elements, and never gets shorter. Checkpoints have the bytes of the elements,
 /// so another layout of `T` needs a column of another name. Zeros cost least to save.
 #[derive(Clone)]
 pub struct Column<T: Pod> {
@@ -89,6 +89,20 @@ impl<T: Pod> Cells<'_, T> {
         let elements = &mut array[range.start as usize..range.end as usize];
         range.zip(&*elements).for_each(|(index, element)| open.before_change(index, element));
         elements
+    }
+
+    /// Makes all bytes of some elements zero. Those that are so already cost nothing.
+    pub fn zero(&mut self, range: Range<u32>) {
+        for index in range {
+            if bytemuck::bytes_of(&self[index as usize]).iter().fold(0, |any, it| any | it) != 0 {
+                *self.at_mut(index) = T::zeroed();
+            }
+        }
+    }
+
+    /// Gives back the memory of long runs of [zeros](Self::zero), until they are next written. No element changes.
+    pub fn release_zeros(&mut self) {
+        self.0.array.release_zeros();
     }
 
     /// Appends an element, and returns its index.
