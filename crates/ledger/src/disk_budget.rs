@@ -10,6 +10,10 @@ use crate::{Checkpoint, State, Urgency};
 /// The changes that a byte of input is assumed to make at most. The main job makes eleven.
 const CHANGES_PER_INPUT_BYTE: u64 = 15;
 
+/// Input leaves room for a full save of a state that has shrunk to one part in so many of its checkpoint.
+const SHRUNK_TO_ONE_IN: u64 = 8;
+
+
 /// What a snapshot has for each batch that no checkpoint covers. The log writes everything twice.
 const SNAPSHOT_BYTES_PER_BATCH: u64 = 2 * 200;
 
@@ -118,7 +122,8 @@ pub(crate) fn room_for_a_bare_majority(state: &State) -> u64 {
 ///
 /// A checkpoint's size is not known until it has been saved. So a disk keeps as much free as the last
 /// checkpoint and the input since take up. Any checkpoint of up to half the disk then fits. But it keeps
-/// no more than an increment could need, so a larger state still takes input, a little at a time.
+/// no more than an increment could need, and then a full save if the state [shrinks](SHRUNK_TO_ONE_IN). So a larger
+/// state still takes input, a little at a time.
 ///
 /// The room is reckoned for a cluster that has all its nodes. With fewer, each must store more; see
 /// [`Ledger::room_to_save`](crate::Ledger::room_to_save).
@@ -132,7 +137,10 @@ pub fn checkpoint_reserve(state: &State) -> u64 {
 fn bytes_to_reserve(state: &State) -> u64 {
     let bytes = |checkpoint: Option<&Checkpoint>| checkpoint.map_or(0, Checkpoint::bytes);
     let retained = bytes(state.checkpoint()) + state.retained_batch_bytes();
-    retained.min(largest_increment(state)).saturating_sub(bytes(state.pending_checkpoint()))
+    // Even an increment that removes entries adds to the chain.
+    let way_out = bytes(state.checkpoint()) / SHRUNK_TO_ONE_IN;
+    let reserve = retained.min(largest_increment(state).saturating_add(way_out));
+    reserve.saturating_sub(bytes(state.pending_checkpoint()))
 }
 
 /// A generous guess at the changes since the last checkpoint. It has no limit if only a full save will do.

@@ -188,3 +188,27 @@ fn a_graph_that_goes_in_one_epoch_opens_few_trees_on_the_way() {
     let (before, after) = (ports(job.epoch([])), ports(job.epoch([])));
     assert!(after < before + 1000, "{before} to {after}");
 }
+
+#[test]
+fn a_shard_that_has_shrunk_blanks_what_it_does_not_use_unless_the_format_is_too_old() {
+    for (format, restarts) in [(19, false), (20, false), (20, true)] {
+        let mut job = Audited::new(Limits { blanked: 64, ..Limits::default() }, 1, 2, 0);
+        let mut epoch = |pairs: std::ops::Range<u64>, delta| {
+            job.run.set_format(format);
+            job.feed(pairs.clone().map(|it| ((2 * it, 2 * it + 1), delta)));
+            let pictures = job.finish_by(|run| match restarts && !pairs.is_empty() {
+                true => run.finish_epoch_and_restart().epoch.0,
+                false => run.finish_epoch().epoch.0,
+            });
+            pictures.iter().map(|it| it.unblank).sum::<usize>()
+        };
+        // The second time uses the blank slots again.
+        for pairs in [1..4000, 0..4000] {
+            epoch(pairs.clone(), 1);
+            let full = epoch(pairs, -1);
+            let emptied = [(); 3].map(|()| epoch(0..0, 1))[2];
+            assert!(full > 11_000, "{full}");
+            assert!(if format < 20 { emptied >= full } else { emptied < 20 }, "{emptied} of {full}");
+        }
+    }
+}

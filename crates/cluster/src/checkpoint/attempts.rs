@@ -7,6 +7,7 @@
 use std::time::Duration;
 
 use tidewater_ledger::Cut;
+use tidewater_progress::Epoch;
 
 use super::DiskSpace;
 use crate::context::Context;
@@ -19,6 +20,9 @@ const FAR_MORE_ONE_IN: u64 = 4;
 /// Growth by less than one part in so many is none. The log's own files move the room a little.
 const MORE_ONE_IN: u64 = 64;
 
+/// While input waits for room, a full save is tried so many times for each turn of the promised history.
+const TRIES_A_RETENTION: u64 = 2;
+
 #[derive(Default)]
 pub(super) struct Attempts {
     /// The checkpoint last seen under way, and the room that it had when its epoch closed.
@@ -28,6 +32,8 @@ pub(super) struct Attempts {
     not_before: Duration,
     /// The last that the leader gave up itself, or that lost a chunk, which says nothing of the room.
     withdrawn: Option<Cut>,
+    /// While input waits for room: the open epoch when it began to, or when a full save was last under way.
+    unmeasured_since: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -102,6 +108,10 @@ impl Attempts {
             let (_, had) = self.pending.get_or_insert((cut, None));
             *had = had.or(room.filter(|_| cut.epoch < state.open_epoch()));
         }
+        let is_measuring = state.checkpoints().closed_cut().is_some()
+            && state.pending_checkpoint().is_some_and(|it| !it.is_increment());
+        let since = self.unmeasured_since.filter(|_| !is_measuring).unwrap_or(state.open_epoch());
+        self.unmeasured_since = space.has_only_the_reserve(cx).then_some(since);
         // Room that comes during an attempt counts once that has ended.
         let is_trying = pending.is_some_and(|cut| cut.epoch < state.open_epoch());
         if let Some((failures, room)) = self.failures.as_mut().zip(room).filter(|_| !is_trying) {
@@ -111,6 +121,13 @@ impl Attempts {
 
     pub fn withdraw(&mut self, cut: Cut) {
         self.withdrawn = Some(cut);
+    }
+
+    /// Whether input has waited for room for so many epochs that the state may have shrunk without any. Rows lapse and
+    /// history expires, and only a full save shows that, or frees their room.
+    pub fn may_have_shrunk(&self, cx: &Context) -> bool {
+        let epochs = cx.config.ledger.retained_epochs.div_ceil(TRIES_A_RETENTION);
+        self.unmeasured_since.is_some_and(|it| cx.state().open_epoch().0 >= it.0 + epochs)
     }
 
     /// Whether one has failed a moment ago.

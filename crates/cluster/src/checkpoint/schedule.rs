@@ -203,7 +203,8 @@ impl Scheduler {
     /// The full save that waits for a close, if only an increment fits.
     pub fn oversized_cut(&self, cx: &Context) -> Option<Cut> {
         let full = cx.state().pending_checkpoint().filter(|it| !it.is_increment())?.cut();
-        (self.only_increments_fit() && full.epoch == cx.state().open_epoch()).then_some(full)
+        let is_hopeless = self.only_increments_fit() && !self.attempts.may_have_shrunk(cx);
+        (is_hopeless && full.epoch == cx.state().open_epoch()).then_some(full)
     }
 
     /// The generation that must give way to another, because only an increment fits, and none of them
@@ -251,6 +252,9 @@ impl Scheduler {
         let is_pending = state.pending_checkpoint().is_some();
         if is_pending || state.builds().fence.is_some() || self.attempts.is_resting(cx) {
             return None;
+        }
+        if self.attempts.may_have_shrunk(cx) {
+            return choose_saver(cx, announcer, &self.unable_to_read).map(Save::Full);
         }
         // If input waits for it, it is tried however large it is expected to be. That is only a guess.
         let input_waits = demand.is_refused_by_disks

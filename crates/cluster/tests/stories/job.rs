@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use tidewater_cluster::NewBatch;
-use tidewater_dataflow::{Dataflow, Epoch, Notificator, Scope, Watch, encode_batch};
+use tidewater_dataflow::{Dataflow, Epoch, Notificator, Scope, State, Watch, encode_batch};
 
 const BATCHES_PER_EPOCH: u64 = 3;
 const KEYS: u64 = 20;
@@ -51,21 +51,38 @@ pub fn counting_by(stride: u64) -> Dataflow {
 
 /// The same job, which also keeps every row of the input `cargo`, so that its checkpoints are large.
 pub fn keeping_cargo() -> Dataflow {
-    Arc::new(|scope: &Scope| {
-        counting_by(1)(scope);
-        let kept = scope.keyed::<u64, u64>("cargo");
-        let mut waiting = Notificator::<Vec<u64>>::default();
-        let rows = scope.input::<u64>("cargo").exchange(|row| *row);
-        rows.unary::<()>("keep", Watch::Exact, move |input, _, _| {
-            input.by_ref().for_each(|(capability, rows)| waiting.at(capability).extend(rows));
-            while let Some((_, rows)) = waiting.next_passed(&[&input.frontier()]) {
-                rows.into_iter().for_each(|row| _ = kept.lock().insert(row, scramble(row)));
-            }
-        });
+    Arc::new(|scope: &Scope| _ = keep_cargo(scope))
+}
+
+fn keep_cargo(scope: &Scope) -> State<u64, u64> {
+    counting_by(1)(scope);
+    let cargo = scope.keyed::<u64, u64>("cargo");
+    let (kept, mut waiting) = (cargo.clone(), Notificator::<Vec<u64>>::default());
+    let rows = scope.input::<u64>("cargo").exchange(|row| *row);
+    rows.unary::<()>("keep", Watch::Exact, move |input, _, _| {
+        input.by_ref().for_each(|(capability, rows)| waiting.at(capability).extend(rows));
+        while let Some((_, rows)) = waiting.next_passed(&[&input.frontier()]) {
+            rows.into_iter().for_each(|row| _ = kept.lock().insert(row, scramble(row)));
+        }
+    });
+    cargo
+}
+
+/// The same job, whose cargo is history: all but one row in `kept_one_in` expire as epoch `until` begins.
+pub fn keeping_history(until: Epoch, kept_one_in: u64) -> Dataflow {
+    Arc::new(move |scope: &Scope| {
+        let cargo = keep_cargo(scope);
+            scope.epoch_starts().unary::<()>("expire", Watch::Nothing, move |input, _, _| {
+                for _ in input.filter(|(capability, _)| capability.epoch() == until) {
+                    let rows = Vec::from_iter(cargo.lock().iter().map(|it| *it.0));
+                    let expired = rows.iter().filter(|&it| it % kept_one_in != 0);
+                    expired.for_each(|row| _ = cargo.lock().remove(row));
+                }
+            });
     })
 }
 
-/// The same job, but every epoch takes a step of each worker, even if it is empty.
+/// The job that counts, but every epoch takes a step of each worker, even if it is empty.
 pub fn hearing_closes() -> Dataflow {
     Arc::new(|scope: &Scope| {
         counting_by(1)(scope);
@@ -226,7 +243,11 @@ pub fn chore(sequence: u64) -> NewBatch {
 
 /// A quarter of a mebibyte, which makes twice as much state that cannot be compressed.
 pub fn cargo(sequence: u64) -> NewBatch {
-    let rows = Vec::from_iter((0..1 << 15).map(|index| scramble(sequence << 15 | index)));
+    cargo_of(256, sequence)
+}
+
+pub fn cargo_of(kibibytes: u64, sequence: u64) -> NewBatch {
+    let rows = Vec::from_iter((0..kibibytes << 7).map(|index| scramble(sequence << 15 | index)));
     NewBatch {
         input: "cargo".into(),
         producer: "cargo".into(),

@@ -25,6 +25,7 @@ mod readiness;
 mod reserves;
 mod rollouts;
 mod saving;
+mod shrinking;
 mod space;
 mod standstills;
 mod stragglers;

@@ -389,6 +389,27 @@ fn a_bare_majority_that_has_no_room_for_a_whole_checkpoint_goes_on_with_incremen
     }
 }
 
+/// Each of the four keeps room for all 2 MiB of the state, which the epoch does not change.
+#[test]
+#[should_panic(expected = "the epoch never completes")]
+fn known_bug_a_bare_majority_refuses_the_rest_of_an_epoch_whose_increment_would_fit() {
+    let mut world = World::running(job::keeping_cargo(), 7, crate::frequent_checkpoints);
+    (0..4).for_each(|it| insist_with(&mut world, &job::cargo(it)));
+    world.finish_epochs(0, 5);
+    world.run_for(seconds(10));
+    (4..7).for_each(|node| world.kill(node));
+    world.run_for(seconds(10));
+    (0..4).for_each(|node| world.leave_room(node, 3 << 20));
+    world.run_for(seconds(1));
+    let began = world.now;
+    for batch in (0..12).map(|it| job::ballast_of(128, it)) {
+        while world.request(0, |node, now| node.submit(batch.clone(), now)).is_err() {
+            assert!(world.now < began + seconds(60), "the epoch never completes");
+            world.run_for(seconds(1));
+        }
+    }
+}
+
 /// Four nodes of seven are left, and have room for only four increments like the last.
 fn with_a_bare_majority_and_large_changes() -> World {
     let mut world = World::running(job::keeping_cargo(), 7, |config| {

@@ -594,6 +594,12 @@ impl World {
         }
     }
 
+    /// Closes the next epoch of a job that is sent no keys.
+    pub fn close_empty_epoch(&mut self, node: u32) {
+        self.expected.push(0);
+        self.close(node, Epoch(self.expected.len() as u64 - 1));
+    }
+
     /// Sends that many epochs, each once `node` has announced the last.
     pub fn finish_epochs(&mut self, node: u32, count: usize) {
         for _ in 0..count {

@@ -411,3 +411,32 @@ fn the_images_of_an_increment_share_a_chunk_only_with_few_changes() {
         }
     }
 }
+
+#[test]
+#[cfg(all(target_os = "linux", target_arch = "x86_64"))]
+fn long_runs_of_zeros_give_their_memory_back_and_no_element_changes() {
+    use std::os::unix::fs::FileExt;
+
+    const MEBIBYTE: u32 = 1 << 17;
+    let column = Column::<u64>::detached();
+    let mut cells = column.lock();
+    (0..16 * MEBIBYTE).for_each(|it| _ = cells.push(u64::from(it) + 1));
+    let zeroed = MEBIBYTE + 1..15 * MEBIBYTE - 1;
+    cells.zero(zeroed.clone());
+    *cells.at_mut(4 * MEBIBYTE) = 7;
+    cells.release_zeros();
+
+    let is_in_memory = |index: u32| {
+        let page = (&raw const cells[index as usize]).addr() / 4096;
+        let (mut entry, pages) = ([0; 8], std::fs::File::open("/proc/self/pagemap").unwrap());
+        pages.read_exact_at(&mut entry, 8 * page as u64).unwrap();
+        u64::from_ne_bytes(entry) >> 62 != 0
+    };
+    assert_eq!([0, 4, 8, 12].map(|it| is_in_memory(it * MEBIBYTE)), [true, true, false, false]);
+    let expected = |it| match it {
+        _ if it == 4 * MEBIBYTE => 7,
+        _ if zeroed.contains(&it) => 0,
+        _ => u64::from(it) + 1,
+    };
+    assert!((0..16 * MEBIBYTE).map(expected).eq(cells.iter().copied()));
+}
