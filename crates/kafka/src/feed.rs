@@ -13,12 +13,14 @@ use crate::encoding::Kind;
 use crate::keys::KeyColumn;
 use crate::late::LookBack;
 use crate::mapping::Mapping;
-use crate::mirror::Mirror;
+use crate::mirror::{Doubt, Mirror};
+use crate::notifications::Notifications;
 use crate::pairs::{Cleared, Pair, PairRows};
 use crate::quiet::Quiet;
 use crate::recall::Recall;
 use crate::record::{Found, Records};
 use crate::repeats::{Findings, Premises};
+use crate::resumption::Resumptions;
 use crate::round::{Part, Span};
 use crate::sieve::{Rules, Sieve, Sifted};
 use crate::source::Source;
@@ -28,12 +30,14 @@ pub struct Feed<'a> {
     pub source: Source<'a>,
     sieve: Sieve<'a>,
     pub mapping: Mapping,
+    pub notifications: Notifications<'a>,
     assurances: Assurances,
     /// The connector's.
     name: &'a str,
     recall: Recall,
     look_back: LookBack,
     quiet: Quiet,
+    resumptions: Resumptions,
     /// The events since their counts were last written, and when that was.
     untold: (Tally, Option<Instant>),
 }
@@ -54,8 +58,20 @@ impl<'a> Feed<'a> {
         assurances: Assurances,
         name: &'a str,
     ) -> Self {
-        let (recall, look_back, quiet, untold) = Default::default();
-        Self { source, sieve, mapping, assurances, name, recall, look_back, quiet, untold }
+        let (notifications, recall, look_back, quiet, resumptions, untold) = Default::default();
+        Self {
+            source,
+            sieve,
+            mapping,
+            notifications,
+            assurances,
+            name,
+            recall,
+            look_back,
+            quiet,
+            resumptions,
+            untold,
+        }
     }
 
     pub fn topic(&self) -> &'a str {
@@ -97,13 +113,26 @@ impl<'a> Feed<'a> {
         if !self.assurances.split_transactions && records.iter().any(|it| !it.is_empty()) {
             self.source.rule_out_transactions(&spans, &records).await?;
         }
-        let mirror = before.mirror.clone().map_or_else(|| Mirror::new(self.name), Mirror::renewed);
+        let mut mirror =
+            before.mirror.clone().map_or_else(|| Mirror::new(self.name), Mirror::renewed);
         let is_quiet = self.quiet.has_lasted(mirror.waiting(), &spans, self.source.polled());
+        self.notifications.catch_up(&mut self.sieve, &self.mapping).await?;
+        let mut short = Vec::new();
+        mirror.ask_whole(|it| {
+            let is_whole = self.notifications.is_whole(&it);
+            let is_given_up = is_quiet && self.quiet.is_overdue()
+                || self.sieve.may_set_aside(it.found.partition, it.found.offset);
+            short.extend((!is_whole && is_given_up).then_some((it.found, Doubt::ShortSnapshot)));
+            is_whole || is_given_up
+        });
         let mirror = self.mapping.is_keyed.then_some(mirror);
+        let is_read = self.source.polled().iter().zip(&spans).all(|it| it.1.offsets.end >= *it.0);
+        let empty_tables = self.notifications.empty_tables(is_read);
         let (rules, records) = (
             Rules {
                 mirror,
                 is_quiet,
+                empty_tables,
                 gives_pairs,
                 start_at: before.start_at,
                 ..Rules::new(&self.mapping)
@@ -112,12 +141,15 @@ impl<'a> Feed<'a> {
         );
         let sift = self.sieve.sift(rules.clone(), records.clone());
         let mut sifted = tokio::join!(sift, self.source.fetch_ahead(most)).0?;
+        sifted.doubts.extend(short);
+        let has_records = spans.iter().any(|it| !it.offsets.is_empty());
         let mut part = Part {
             mapping: self.mapping.clone(),
             fits: before.fits && before.mapping.events == self.mapping.events,
             vetted: before.vetted && before.mapping.events == self.mapping.events,
             spans,
-            is_quiet,
+            is_quiet: is_quiet && (sifted.has_keyed_rows || has_records),
+            empty_tables: sifted.empty_tables.clone(),
             mirror: sifted.mirror.take(),
             ..before.emptied()
         };
@@ -132,13 +164,19 @@ impl<'a> Feed<'a> {
     }
 
     /// Fails where keyed rows might show an old link again, or keep a deleted one.
-    pub fn refuse_unordered(&self, Portion { sifted, .. }: &Portion) -> Result<()> {
+    pub async fn refuse_unordered(&mut self, Portion { sifted, .. }: &Portion) -> Result<()> {
         let topic = self.topic();
         ensure!(
             self.assurances.never_repeats || !sifted.needs_no_repeats,
             "the events of `{topic}` have no place in a log, being flattened or of a database whose log is not known, so one that Debezium writes again would bring back an old row; remove any ExtractNewRecordState, or have Kafka Connect deliver exactly once, and give --never-repeats"
         );
-        for &(Found { partition, offset, .. }, doubt) in &sifted.doubts {
+        for &(found @ Found { partition, offset, .. }, doubt) in &sifted.doubts {
+            let Self { resumptions, source, sieve, mapping, .. } = self;
+            if let Doubt::ResumedTransaction(since) = doubt
+                && !resumptions.may_repeat((found, since), (source, sieve), mapping).await?
+            {
+                continue;
+            }
             ensure!(
                 self.sieve.may_set_aside(partition, offset),
                 "stopped at offset {offset} of `{topic}` partition {partition}: {doubt}; give --set-aside-before {partition}:{}, which applies its rows, and take another snapshot while the table is quiet",
@@ -151,7 +189,7 @@ impl<'a> Feed<'a> {
     pub async fn leave_out_repeats(&mut self, before: &Part, portion: &mut Portion) -> Result<()> {
         ensure!(
             self.assurances.debezium_set_up || portion.sifted.events.is_empty(),
-            "`{}` has Debezium's events, which cannot show its settings; give --debezium-set-up if it has always had skipped.operations=none (which is not its default), replace.null.with.default=false in its converter, no message.key.columns that are not unique, and no filter on a blocking snapshot; an input without keys, such as `flags` or one fed with --no-keys, also needs snapshot.max.threads=1; add --kafka-connect URL to have today's settings checked (see docs/kafka.md)",
+            "`{}` has Debezium's events, which cannot show its settings; give --debezium-set-up and --kafka-connect URL if it has always had skipped.operations=none (which is not its default), replace.null.with.default=false in its converter, no message.key.columns that are not unique, and no filter on a blocking snapshot; an input without keys, such as `flags` or one fed with --no-keys, also needs snapshot.max.threads=1 (see docs/kafka.md)",
             self.sieve.topic
         );
         if self.assurances.never_repeats {
@@ -273,10 +311,27 @@ impl<'a> Feed<'a> {
     /// The rows that `part` was written for, in a round of this `format`.
     pub async fn again(&mut self, part: &Part, format: u32, gives_pairs: bool) -> Result<Sifted> {
         let records = self.source.reread(part).await?;
-        let Part { mapping, repeats, cleared, mirror_before: mirror, is_quiet, start_at, .. } =
-            part.clone();
-        let rules =
-            Rules { format, mapping, repeats, cleared, mirror, is_quiet, gives_pairs, start_at };
+        let Part {
+            mapping,
+            repeats,
+            cleared,
+            mirror_before: mirror,
+            is_quiet,
+            empty_tables,
+            start_at,
+            ..
+        } = part.clone();
+        let rules = Rules {
+            format,
+            mapping,
+            repeats,
+            cleared,
+            mirror,
+            is_quiet,
+            empty_tables,
+            gives_pairs,
+            start_at,
+        };
         let sifted = self.sieve.sift(rules, records.into()).await?;
         if part.mapping.registry {
             self.sieve.refuse_other_registry(&sifted)?;

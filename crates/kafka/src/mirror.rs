@@ -6,10 +6,11 @@
 //! | Module | Its job |
 //! |---|---|
 //! | `repeats` | Finds what Debezium has written before, and proves it. |
-//! | `stream`, `ruler`, `snapshots` | Give versions, and the floors of truncations and snapshots. |
+//! | `stream`, `ruler`, `snapshots`, `emptying` | Give versions, and the floors of truncations and snapshots. |
 //! | `tables`, `table` | Keep each table's rows in one source, under one form of key. |
 //! | `sixth` | Reads the rounds of format 6. |
 
+mod emptying;
 mod keyed;
 mod position;
 mod repeats;
@@ -25,7 +26,9 @@ mod tests;
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
+pub use self::emptying::EmptyTable;
 pub use self::keyed::{Doubt, Keyed};
+pub use self::table::Ending;
 pub use self::tables::Setting;
 use self::tables::Tables;
 use crate::encoding::Change;
@@ -58,6 +61,13 @@ impl Mirror {
         match self {
             Self::Current(it) => it.follow(changes, setting),
             Self::Sixth(it) => it.follow(changes, setting.hints.new_key.as_deref()),
+        }
+    }
+
+    /// No snapshot removes a row until it has been told that it `is_whole`.
+    pub fn ask_whole(&mut self, is_whole: impl FnMut(Ending) -> bool) {
+        if let Self::Current(it) = self {
+            it.ask_whole(is_whole);
         }
     }
 
