@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 # Runs only when named.
-# Racy: it depends on how large the last checkpoint got.
-"""Input stays refused on disks that history has filled, after that history has expired.
+"""Input stayed refused on disks that history has filled, after that history has expired.
 
 Three nodes on disks of 230 MiB take sightings of 1.5 s among new text ids, until the disks refuse. Then nothing is sent
 for 55 s, so every sighting has lapsed and all promised history has passed. One tiny batch should now be taken.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 # Runs only when named.
-"""The runbook's last remedy for memory, to shrink the state, gives back little. An emptied node stays nearly full.
+"""The runbook's last remedy for memory, to shrink the state, gave back little. An emptied node stayed nearly full.
 
 One node of 768 MiB, with `keep = "0s"`, takes separate pairs until its memory refuses them. As the runbook says, it is
 restarted with half as much memory again, every link is removed over many epochs, and its budget is restored. By then
