@@ -28,7 +28,8 @@ the disks, and its checkpoint fell from 81 MiB to 6.
 had reached 93 to 97%. While the disks refuse input, a save that fails fills them for a moment every 150 epochs.
 
 **What failed.** The first tries were all given up before their close, by the rule that withdraws a full save if only an
-increment is expected to fit.
+increment is expected to fit. Then their failures counted as any others do, which kept putting off the restart that an increment needed. One
+story stopped at half of the room for that. A try now comes only if nothing else is due, and its failure is not counted.
 
 **What is left.** A state that shrinks only to a third does not fit in that eighth, and nor does the increment that lists
 what it has lost: `known_bug_a_state_that_has_filled_the_disks_and_shrinks_to_a_third_cannot_be_saved`. To keep a third

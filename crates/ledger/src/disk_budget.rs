@@ -13,7 +13,6 @@ const CHANGES_PER_INPUT_BYTE: u64 = 15;
 /// Input leaves room for a full save of a state that has shrunk to one part in so many of its checkpoint.
 const SHRUNK_TO_ONE_IN: u64 = 8;
 
-
 /// What a snapshot has for each batch that no checkpoint covers. The log writes everything twice.
 const SNAPSHOT_BYTES_PER_BATCH: u64 = 2 * 200;
 

@@ -12,7 +12,7 @@ use crate::middles::Middles;
 /// A shard tells its size again when it has changed by one part in so many.
 const TOLD_TO_ONE_IN: u32 = 32;
 
-/// A shard is overfull with twice the mean, and so many times [`Limits::born`] vertices more.
+/// A shard is overfull with half as much again as the mean, and so many times [`Limits::born`] vertices more.
 const BORN_TO_OVERFILL: u64 = 16;
 
 /// The shards that are crowded, in order, each with whether it is overfull.
@@ -110,7 +110,7 @@ impl Balance {
             let over = if find(&self.crowded, shard).is_some() { mean / 8 } else { mean / 4 };
             let size = u64::from(*self.sizes.get(usize::from(shard))?);
             (size > mean + over + born)
-                .then_some((shard, size > 2 * mean + BORN_TO_OVERFILL * born))
+                .then_some((shard, size > mean + mean / 2 + BORN_TO_OVERFILL * born))
         };
         let crowded = Vec::from_iter(self.middles.shards().filter_map(if_crowded));
         (crowded != self.crowded).then_some(crowded).inspect(|it| self.crowded = it.clone())

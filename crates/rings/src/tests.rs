@@ -208,7 +208,35 @@ fn a_shard_that_has_shrunk_blanks_what_it_does_not_use_unless_the_format_is_too_
             let full = epoch(pairs, -1);
             let emptied = [(); 3].map(|()| epoch(0..0, 1))[2];
             assert!(full > 11_000, "{full}");
-            assert!(if format < 20 { emptied >= full } else { emptied < 20 }, "{emptied} of {full}");
+            assert!(
+                if format < 20 { emptied >= full } else { emptied < 20 },
+                "{emptied} of {full}"
+            );
         }
     }
+}
+
+/// Beside some `pairs`, so many `parents` on one shard gain `each` new accounts in each epoch. Returns the largest shard's
+/// size then, in percent of the mean.
+fn largest_share(pairs: u64, parents: u64, each: u64, epochs: u64) -> u32 {
+    let mut job = Audited::new(Limits { born: 16, ..without_loads() }, 2, 12, 0);
+    job.epoch((0..pairs).map(|it| ((2 * it, 2 * it + 1), 1)));
+    job.epoch((0..parents).map(|it| ((0, 100_000 + it), 1)));
+    for epoch in 0..epochs {
+        job.epoch((0..each).map(|it| ((100_000 + it % parents, 200_000 + each * epoch + it), 1)));
+    }
+    let sizes = Vec::from_iter(job.epoch([]).iter().map(|it| it.vertices));
+    1100 * sizes.iter().max().unwrap() / sizes.iter().sum::<u32>()
+}
+
+#[test]
+fn a_tree_that_grows_slowly_leaves_no_shard_with_much_more_than_the_others() {
+    let share = largest_share(10_000, 100, 1000, 20);
+    assert!(share < 175, "the largest has {share}% of the mean");
+}
+
+#[test]
+#[should_panic(expected = "one shard has it all")]
+fn known_bug_a_tree_that_grows_in_one_epoch_fills_one_shard() {
+    assert!(largest_share(2000, 100, 20_000, 1) < 300, "one shard has it all");
 }

@@ -104,12 +104,16 @@ impl Attempts {
         if let Some(unreadable) = state.checkpoints().unreadable_pending() {
             self.withdraw(unreadable.cut());
         }
+        let full = state.pending_checkpoint().filter(|it| !it.is_increment()).map(|it| it.cut());
+        // Such a try is not expected to fit, so its failure must not put off the others.
+        if let Some(cut) = full.filter(|_| self.pending.is_none() && self.may_have_shrunk(cx)) {
+            self.withdraw(cut);
+        }
         if let Some(cut) = pending {
             let (_, had) = self.pending.get_or_insert((cut, None));
             *had = had.or(room.filter(|_| cut.epoch < state.open_epoch()));
         }
-        let is_measuring = state.checkpoints().closed_cut().is_some()
-            && state.pending_checkpoint().is_some_and(|it| !it.is_increment());
+        let is_measuring = full.is_some_and(|cut| cut.epoch < state.open_epoch());
         let since = self.unmeasured_since.filter(|_| !is_measuring).unwrap_or(state.open_epoch());
         self.unmeasured_since = space.has_only_the_reserve(cx).then_some(since);
         // Room that comes during an attempt counts once that has ended.

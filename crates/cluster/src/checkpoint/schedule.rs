@@ -248,14 +248,25 @@ impl Scheduler {
         space: &DiskSpace,
         demand: Demand,
     ) -> Option<Save> {
-        let (state, view) = (cx.state(), cx.state().checkpoints());
-        let is_pending = state.pending_checkpoint().is_some();
-        if is_pending || state.builds().fence.is_some() || self.attempts.is_resting(cx) {
+        let is_pending = cx.state().pending_checkpoint().is_some();
+        if is_pending || cx.state().builds().fence.is_some() || self.attempts.is_resting(cx) {
             return None;
         }
-        if self.attempts.may_have_shrunk(cx) {
-            return choose_saver(cx, announcer, &self.unable_to_read).map(Save::Full);
-        }
+        self.next_by_the_last(cx, announcer, space, demand).or_else(|| {
+            self.attempts.may_have_shrunk(cx).then_some(())?;
+            choose_saver(cx, announcer, &self.unable_to_read).map(Save::Full)
+        })
+    }
+
+    /// The same, if the state is about as large as it was at the last checkpoint.
+    fn next_by_the_last(
+        &self,
+        cx: &Context,
+        announcer: &Announcer,
+        space: &DiskSpace,
+        demand: Demand,
+    ) -> Option<Save> {
+        let (state, view) = (cx.state(), cx.state().checkpoints());
         // If input waits for it, it is tried however large it is expected to be. That is only a guess.
         let input_waits = demand.is_refused_by_disks
             || space.has_only_the_reserve(cx)

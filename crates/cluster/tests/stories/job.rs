@@ -72,13 +72,13 @@ fn keep_cargo(scope: &Scope) -> State<u64, u64> {
 pub fn keeping_history(until: Epoch, kept_one_in: u64) -> Dataflow {
     Arc::new(move |scope: &Scope| {
         let cargo = keep_cargo(scope);
-            scope.epoch_starts().unary::<()>("expire", Watch::Nothing, move |input, _, _| {
-                for _ in input.filter(|(capability, _)| capability.epoch() == until) {
-                    let rows = Vec::from_iter(cargo.lock().iter().map(|it| *it.0));
-                    let expired = rows.iter().filter(|&it| it % kept_one_in != 0);
-                    expired.for_each(|row| _ = cargo.lock().remove(row));
-                }
-            });
+        scope.epoch_starts().unary::<()>("expire", Watch::Nothing, move |input, _, _| {
+            for _ in input.filter(|(capability, _)| capability.epoch() == until) {
+                let rows = Vec::from_iter(cargo.lock().iter().map(|it| *it.0));
+                let expired = rows.iter().filter(|&it| it % kept_one_in != 0);
+                expired.for_each(|row| _ = cargo.lock().remove(row));
+            }
+        });
     })
 }
 

@@ -31,6 +31,7 @@ fn fill_and_expire(nodes: u32, mebibytes: usize, kept_one_in: u64) {
     }
     let refusal = world.node(0).admission();
     assert!(matches!(refusal, Err(Backpressure::Outgrown { .. })), "the disks are not full");
+    assert!(world.disk_room(0) < (mebibytes << 20) / 5, "input stopped too soon");
 
     let generations = world.generations.len();
     (0..RETAINED_EPOCHS).for_each(|_| pass_an_epoch(&mut world));

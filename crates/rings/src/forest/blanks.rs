@@ -33,7 +33,11 @@ impl Unused {
         let trees = runs(&mut level.work.free_trees, level.trees.len(), least);
         let lists = level.graph.join_unused_lists(least);
         let all = [(Column::Vertices, slots), (Column::Trees, trees), (Column::Lists, lists)];
-        Self(all.into_iter().flat_map(|(of, runs)| runs.into_iter().map(move |it| (of, it))).collect())
+        Self(
+            all.into_iter()
+                .flat_map(|(of, runs)| runs.into_iter().map(move |it| (of, it)))
+                .collect(),
+        )
     }
 
     /// Blanks about so many elements, and returns whether it has finished.

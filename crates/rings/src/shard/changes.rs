@@ -170,7 +170,7 @@ impl Shard<'_> {
         let (graph, least) = (self.forest.graph(), self.saved.limits.hub);
         let (vertex, degree) = (graph.at(slot), graph.at(slot).degree());
         if degree < if self.is_overfull { least / HUB_OF_THE_OVERFULL } else { least }
-            || !degree.is_power_of_two()
+            || !(self.is_overfull || degree.is_power_of_two())
             || vertex.home().is_some()
             || vertex.is(Vertex::HUB)
         {

@@ -28,7 +28,8 @@ impl Shard<'_> {
     pub fn give_up(&mut self, slots: &[Slot], unused: &mut Vec<Slot>, out: &mut Vec<Message>) {
         slots.iter().for_each(|&it| self.forest.graph().prefetch_vertex(it));
         for &slot in slots {
-            let (vertex, is_free) = (*self.forest.graph().at(slot), self.forest.graph().is_free(slot));
+            let (vertex, is_free) =
+                (*self.forest.graph().at(slot), self.forest.graph().is_free(slot));
             if vertex.has_ends() || vertex.is_linked() || vertex.is(Vertex::SPARE) || is_free {
                 continue;
             }

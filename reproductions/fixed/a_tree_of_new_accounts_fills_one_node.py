@@ -1,7 +1,6 @@
 #!/usr/bin/env python3
 # Runs only when named.
-# Racy: the cluster now refuses at about the size that it asks for.
-"""A cluster refuses input for memory early, because one shard takes more than its share of a growing tree.
+"""A cluster refused input for memory early, because one shard took more than its share of a growing tree.
 
 Seven nodes of 320 MiB, 21 workers, 200,000 pairs. One account gains 2,000 neighbours. Then each epoch gives those
 50,000 new accounts, until a batch stays refused. With --control, each of the 2,000 is first linked to an old account
