@@ -12,11 +12,11 @@ heap had 144 MiB, with an index of accounts that a restore sized for every slot,
 
 **Fix.** A shard that has lost a quarter of its accounts shrinks its index, and makes zeros of each long run of free
 slots, trees and lists. It then gives each huge page of zeros back to the system. Nothing moves, and no column gets
-shorter, so reads of the past and the layout of checkpoints are as they were. The emptied node now has 144 MiB, and takes
-1.6M pairs where it first took 1.775M.
+shorter, so reads of the past and the layout of checkpoints are as they were. The emptied node now has 144 MiB, and
+takes 1.6M pairs where it first took 1.775M.
 
-Account 0's vertex can be all zeros too. So slots are blanked in pairs, and two zero vertices side by side mean that both
-are free. Earlier releases would take them for account 0, so nothing is blanked before format 20.
+Account 0's vertex can be all zeros too. So slots are blanked in pairs, and two zero vertices side by side mean that
+both are free. Earlier releases would take them for account 0, so nothing is blanked before format 20.
 
 **Cost.** The epoch that frees the accounts also writes the zeros, in steps, before its first row. Until the next cut,
 their old values are in the undo log, which gives way when memory is short.
@@ -26,8 +26,9 @@ as large as at the end of the first, so the memory was truly in use. To cut the 
 read of a journal to check its slots, and would free only their ends.
 
 **What is left.** A page with one live vertex stays whole, so the loss of scattered accounts gives little back. Their
-slots are used again. The forests of the middles and the top, and the verdicts, keep their size. The second filling is
-a tenth smaller, probably since a slot that is used again has entries in the journal and the undo log, and a new one has none.
+slots are used again. The forests of the middles and the top, and the verdicts, keep their size. The second filling is a
+tenth smaller, probably since a slot that is used again has entries in the journal and the undo log, and a new one has
+none.
 
 **Tests.** `a_shard_that_has_shrunk_blanks_what_it_does_not_use_unless_the_format_is_too_old`,
 `long_runs_of_zeros_give_their_memory_back_and_no_element_changes`, and

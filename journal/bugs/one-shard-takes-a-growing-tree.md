@@ -12,8 +12,9 @@ key. No parent had enough links to be a hub.
 links, so its later ones lie with their far ends. The nodes then stayed within 115 to 136 MiB.
 
 **A second fix.** That cluster still refused after 1,050,000 in some runs. An account was looked at only when its links
-reached a power of two, so one with 33 stayed as it was until it had 64. An overfull shard now looks at each new link, and is overfull from
-one and a half times the mean. These are the largest shard's final sizes, in percent of the mean, on 12 workers:
+reached a power of two, so one with 33 stayed as it was until it had 64. An overfull shard now looks at each new link,
+and is overfull from one and a half times the mean. These are the largest shard's final sizes, in percent of the mean,
+on 12 workers:
 
 | Old pairs | Parents | New accounts | Before | Each link | A half over | Both |
 |--:|--:|---|--:|--:|--:|--:|
@@ -25,8 +26,9 @@ one and a half times the mean. These are the largest shard's final sizes, in per
 
 The script is a poor judge, since it also passed before in one run of two.
 
-**What is left.** The last two rows. Shards hear of their sizes only between epochs, so one epoch can still put any number of new
-accounts on one shard. So can parents that each have under 32 links there. To make hubs of those would put them all on every worker's list.
+**What is left.** The last two rows. Shards hear of their sizes only between epochs, so one epoch can still put any
+number of new accounts on one shard. So can parents that each have under 32 links there. To make hubs of those would put
+them all on every worker's list.
 
 **Tests.** `a_tree_that_grows_under_many_parents_does_not_fill_one_worker`,
 `a_tree_that_grows_slowly_leaves_no_shard_with_much_more_than_the_others`, and

@@ -37,16 +37,19 @@ job may need every row until then, and no acknowledged row may be lost, some epo
 | A thousandth of what it does now | 24 | |
 
 So no reserve lets the script pass: its epoch is larger than the disks. Twice the input cures the resizes, whose input
-changes nothing. But it is only a lower guess, and the main job has made up to eleven times its input. If an increment does not fit, not even a close
-helps. Two stories of tight disks also failed with it, one because a state stopped at two thirds of the room. We did not keep it:
-[the patch](../../experiments/less-room-for-increments.patch) has it, with the 60 resizes. A safe rule needs the workers to say how much has changed so far.
+changes nothing. But it is only a lower guess, and the main job has made up to eleven times its input. If an increment
+does not fit, not even a close helps. Two stories of tight disks also failed with it, one because a state stopped at two
+thirds of the room. We did not keep it: [the patch](../../experiments/less-room-for-increments.patch) has it, with the
+60 resizes. A safe rule needs the workers to say how much has changed so far.
 
-**The stalls during resizes are this bug.** We ran `a_resize_at_a_bare_majority_leaves_room_for_the_checkpoint_that_input_waits_for` with
-60 random timings, and 14 stalled for good, all on disks of 5 MiB. So that story passes by its timing. We traced two. The resize had ended, and all closed epochs
-were saved. The three nodes of five that were up each had 2.0 to 2.4 MiB free, and kept nearly all of it for a whole copy of the state. So the open
-epoch could not have its 512 KiB, and its producer never closed it. No `413` is given, since nodes are away.
-[The stall of seed 820701](../running-ahead.md) was recorded with the same figures, but we did not run it again.
-`known_bug_a_bare_majority_refuses_the_rest_of_an_epoch_whose_increment_would_fit` shows the case with no resize.
+**The stalls during resizes are this bug.** We ran
+`a_resize_at_a_bare_majority_leaves_room_for_the_checkpoint_that_input_waits_for` with 60 random timings, and 14 stalled
+for good, all on disks of 5 MiB. So that story passes by its timing. We traced two. The resize had ended, and all closed
+epochs were saved. The three nodes of five that were up each had 2.0 to 2.4 MiB free, and kept nearly all of it for a
+whole copy of the state. So the open epoch could not have its 512 KiB, and its producer never closed it. No `413` is
+given, since nodes are away. [The stall of seed 820701](../running-ahead.md) was recorded with the same figures, but we
+did not run it again. `known_bug_a_bare_majority_refuses_the_rest_of_an_epoch_whose_increment_would_fit` shows the case
+with no resize.
 
 **Told beforehand.** `status` warns once a disk's room is under twice what it keeps, with both figures and what to do:
 `a_disk_is_warned_of_before_it_stops_input`.
