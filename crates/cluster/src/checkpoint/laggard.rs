@@ -1,11 +1,10 @@
 //! How long a checkpoint waits for a replica that is behind another.
 //!
-//! Only the replica that owns the chain can save an increment, and any other must save in full. So **the owner is
-//! waited for as long as that full save would take,** and for less as the unsaved work nears its limit. One that is
-//! half way to its cut by then keeps it.
+//! Only the replica that owns the chain can save an increment, and any other must save in full. So **the owner loses
+//! its cut only if it would take longer to get there than that full save would,** or if it stands still.
 //!
-//! So does a generation that was started to save the last closed epoch, unless it stalls. No close was coming, so
-//! any other would have to restore and replay too.
+//! A generation that was started to save the last closed epoch keeps its cut while it gets further. No close was
+//! coming, so any other would have to restore and replay too.
 
 use std::time::Duration;
 
@@ -52,15 +51,7 @@ impl Laggard {
 
     /// How long `owner` is waited for.
     pub fn patience(&self, cx: &Context, owner: &GenerationRecord) -> Duration {
-        // Among hundreds of small machines, a full save would put the replica that serves behind too.
-        let Pressure { bytes_per_second, share_of_limit, .. } = self.pressure;
-        let patience = match cx.ledger.grid().is_sparse() {
-            true => SAVE_DEADLINE,
-            false => {
-                full_save_time(cx, owner, bytes_per_second).mul_f64((1.0 - share_of_limit).max(0.0))
-            }
-        };
-        patience.max(WAIT_FOR_SAVER)
+        full_save_time(cx, owner, self.pressure.bytes_per_second).max(WAIT_FOR_SAVER)
     }
 
     /// Whether another replica is serving, and has waited long enough for `owner` if it began to at `since`.

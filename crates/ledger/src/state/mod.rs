@@ -34,6 +34,7 @@ mod members;
 mod name_allowance;
 pub(crate) mod owners;
 mod read_back;
+mod reliance;
 mod resending;
 pub(crate) mod resent_order;
 pub(crate) mod resizing;
@@ -741,6 +742,16 @@ impl State {
     /// The last tick of the clock at which a descriptor of `blob` may commit.
     pub(crate) fn expiry(&self, blob: BlobId) -> u64 {
         self.lifetimes.expiry(blob)
+    }
+
+    /// The blobs of the sealed and the pending checkpoint, under their first names.
+    pub fn chunk_blobs(&self) -> impl Iterator<Item = BlobId> {
+        self.checkpoint().into_iter().chain(self.pending_checkpoint()).flat_map(Checkpoint::blobs)
+    }
+
+    /// Whether `node` may do without one of those.
+    pub fn excuses(&self, node: NodeId, chunk: BlobId) -> bool {
+        self.sections.reliance.excuses(node, chunk)
     }
 
     pub(crate) fn catalog(&self) -> &Catalog {
