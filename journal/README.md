@@ -148,6 +148,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
 | [slow-clients](slow-clients.md) | When connections or buffers run out, evict a client that keeps the node waiting, but never from the older half. |
 | [slow-machines](slow-machines.md) | Move each role that an epoch waits for away from a machine that is short of CPU. |
+| [tables-that-only-grow](tables-that-only-grow.md) | Keep the sources, their bounds and stray removals for good, since later answers depend on each. |
 | [the-memory-guard](the-memory-guard.md) | At 95% of its budget a node takes no step and restores no chunk. If the process then stops shrinking, the cluster does without that node, or else halts the job. |
 | [the-scorecard-after-0.6](the-scorecard-after-0.6.md) | A change takes a sixth to a third less CPU than in 0.6, and checkpoints send a third to a half as many bytes. Latency and memory are about the same. |
 | [threads](threads.md) | Threads that pass messages on ask for short time slices. |

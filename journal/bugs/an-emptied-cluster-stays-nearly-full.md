@@ -15,6 +15,10 @@ slots, trees and lists. It then gives each huge page of zeros back to the system
 shorter, so reads of the past and the layout of checkpoints are as they were. The emptied node now has 144 MiB, and
 takes 1.6M pairs where it first took 1.775M.
 
+With no restart, a node of 1,152 MiB took 2.5M pairs after it was emptied, and a new one 2.8M. While idle it still had
+513 MiB, nearly all in the heap, which gave way as it filled. We take that for undo logs and the allocator's free
+memory.
+
 Account 0's vertex can be all zeros too. So slots are blanked in pairs, and two zero vertices side by side mean that
 both are free. Earlier releases would take them for account 0, so nothing is blanked before format 20.
 

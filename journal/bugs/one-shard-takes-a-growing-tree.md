@@ -24,7 +24,8 @@ on 12 workers:
 | 5,000 | 1,000 | 10 of 5,000 | 461 | 461 | 462 | 462 |
 | 5,000 | 100 | 1 of 50,000 | 933 | 933 | 933 | 933 |
 
-The script is a poor judge, since it also passed before in one run of two.
+The lock-step counts of eight shapes at scale 0.005 are the same with either threshold. The script is a poor judge,
+since it also passed before in one run of two.
 
 **What is left.** The last two rows. Shards hear of their sizes only between epochs, so one epoch can still put any
 number of new accounts on one shard. So can parents that each have under 32 links there. To make hubs of those would put
