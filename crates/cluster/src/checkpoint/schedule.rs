@@ -258,7 +258,8 @@ impl Scheduler {
         }
         self.next_by_the_last(cx, announcer, space, demand).or_else(|| {
             self.attempts.may_have_shrunk(cx).then_some(())?;
-            choose_saver(cx, announcer, &self.unable_to_read).map(Save::Full)
+            let saver = choose_saver(cx, announcer, true, &self.unable_to_read)?;
+            Some(Save::Full(saver, "input has long waited for room, and the state may have shrunk"))
         })
     }
 
