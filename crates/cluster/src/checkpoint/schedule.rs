@@ -207,7 +207,8 @@ impl Scheduler {
     /// The full save that waits for a close, if only an increment fits.
     pub fn oversized_cut(&self, cx: &Context) -> Option<Cut> {
         let full = cx.state().pending_checkpoint().filter(|it| !it.is_increment())?.cut();
-        (self.only_increments_fit() && full.epoch == cx.state().open_epoch()).then_some(full)
+        let is_hopeless = self.only_increments_fit() && !self.attempts.may_have_shrunk(cx);
+        (is_hopeless && full.epoch == cx.state().open_epoch()).then_some(full)
     }
 
     /// The generation that must give way to another, because only an increment fits, and none of them
@@ -251,11 +252,26 @@ impl Scheduler {
         space: &DiskSpace,
         demand: Demand,
     ) -> Option<Save> {
-        let (state, view) = (cx.state(), cx.state().checkpoints());
-        let is_pending = state.pending_checkpoint().is_some();
-        if is_pending || state.builds().fence.is_some() || self.attempts.is_resting(cx) {
+        let is_pending = cx.state().pending_checkpoint().is_some();
+        if is_pending || cx.state().builds().fence.is_some() || self.attempts.is_resting(cx) {
             return None;
         }
+        self.next_by_the_last(cx, announcer, space, demand).or_else(|| {
+            self.attempts.may_have_shrunk(cx).then_some(())?;
+            let saver = choose_saver(cx, announcer, true, &self.unable_to_read)?;
+            Some(Save::Full(saver, "input has long waited for room, and the state may have shrunk"))
+        })
+    }
+
+    /// The same, if the state is about as large as it was at the last checkpoint.
+    fn next_by_the_last(
+        &self,
+        cx: &Context,
+        announcer: &Announcer,
+        space: &DiskSpace,
+        demand: Demand,
+    ) -> Option<Save> {
+        let (state, view) = (cx.state(), cx.state().checkpoints());
         // If input waits for it, it is tried however large it is expected to be. That is only a guess.
         let input_waits = demand.is_refused_by_disks
             || space.has_only_the_reserve(cx)
