@@ -12,8 +12,11 @@ by, and so with no wait.
 **Fix.** The least time that any ballast has taken is kept for as long as the epoch is overdue. That run's messages fell
 from 56.6 MB to 54.8. The first few checkups still go before any has been answered.
 
-**What remains.** A second reader saw that the least time includes the leader's checkup of itself, which takes none.
-Once that is answered, the new limit does nothing. It should leave that one out. And if only a slow node has answered,
-the wait is long, and holds back the checkups of stalled workers too. Those should go on without ballast.
+A second reader saw that the least time included the leader's checkup of itself, which takes none, so that the limit
+soon did nothing. That one is now left out. In a story, 3 checkups a minute carry ballast, where 14 did.
 
-**Test.** `seeds_that_once_failed_with_finite_resources_pass`, unchanged.
+**What remains.** If only a slow node has answered, the wait is long, and holds back the checkups of stalled workers
+too. Those should go on without ballast.
+
+**Tests.** `checkups_take_at_most_a_tenth_of_slow_links_though_they_keep_beginning_again`, and
+`seeds_that_once_failed_with_finite_resources_pass`, unchanged.

@@ -9,4 +9,13 @@ a majority. The replay starts 8 s after the faults end, and is still going 22 s 
 **The cause.** The other two nodes had computed 21 unsaved epochs quickly, and more had closed during the faults. With
 the straggler each of the 21 took 0.85 s. The bound on the replay goes by what the epochs took before.
 
+**Tried,** in [a patch](../../experiments/a-slow-pair-runs-on-one-node.patch). If the majority is two nodes whose round
+trips take over 50 ms, and the state fits on one, the leader takes all workers. The other still votes and stores. The
+seed's replay then takes under a second, and 100 fresh seeds of `--straggler --machines 3` pass. So do as many of
+`--overload --machines 3 --lose-minority` as pass without it, which is 99 of 100.
+
+We did not take it. It helps only clusters of three. Two nodes that are merely far apart or busy would lose half of
+their cores, and nothing in it stops the workers from moving back and forth. A rule for any size needs the time that a
+step spends waiting for each member, which nodes do not measure.
+
 **The test** is `known_bug_a_majority_that_needs_a_very_slow_node_replays_for_too_long`.

@@ -235,7 +235,7 @@ impl Checkups {
         let Some((_, node, record)) = next.filter(|it| it.0 <= cx.now) else { return };
         (self.sent_at, self.unanswered) = (cx.now, self.unanswered + 1);
         record.sent_at = Some(cx.now);
-        if bytes > 0 {
+        if bytes > 0 && node != cx.node() {
             (self.ballast.0, record.ballast_sent_at) = (cx.now, Some(cx.now));
         }
         record.awaited_since.get_or_insert(cx.now);

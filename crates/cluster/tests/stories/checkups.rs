@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tidewater_progress::Epoch;
 
-use crate::world::World;
+use crate::world::{Packet, World};
 use crate::{job, seconds};
 
 /// Five nodes that pass their input on as records, from the leader on.
@@ -158,4 +158,27 @@ fn a_mended_replica_does_not_wait_for_a_frozen_one() {
     let [.., epoch] = [(); 3].map(|()| world.send_epoch(leader));
     let took = time_to_announce(&mut world, leader, epoch);
     assert!(took < seconds(15), "{took:?}");
+}
+
+/// The leader's round trips are long now and then, which ends the tests of links and clears their times.
+#[test]
+fn checkups_take_at_most_a_tenth_of_slow_links_though_they_keep_beginning_again() {
+    let (mut world, [leader, ..]) = carrying_freight();
+    (0..5).for_each(|node| world.slow_down(node, u64::MAX, 1));
+    world.request(leader, |node, now| node.submit(job::freight(10, 0), now)).unwrap();
+    world.close_empty_epochs(leader, 1);
+    // Ballast then takes 0.8 s to come back.
+    world.cap_downlink(leader, 2);
+    world.run_for(seconds(10));
+    world.overheard = Some(Vec::new());
+    for listens_every in [1, 150].repeat(10) {
+        world.slow_down(leader, u64::MAX, listens_every);
+        world.run_for(seconds(3));
+    }
+    let has_ballast = |(from, _, packet): &&(u32, u32, Packet)| {
+        matches!(packet, Packet::Control(it, _) if *from == leader && it.size() > 100_000)
+            && format!("{packet:?}").contains("Checkup {")
+    };
+    let sent = world.overheard.iter().flatten().filter(has_ballast).count();
+    assert!((1..=8).contains(&sent), "{sent} checkups in a minute carried ballast");
 }
