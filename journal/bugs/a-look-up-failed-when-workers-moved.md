@@ -12,6 +12,8 @@ two of them.
 **Fix.** The node begins the route again, up to twice, if it is a read and has sent nothing yet. A reply that is being
 streamed still breaks off.
 
-**Cost.** A copy of each read's head.
+**Cost.** A copy of each read's head. In three alternating runs of `lookup-bench.py` at saturation on a busy machine, a
+look-up took 127 to 130 µs of CPU before, and 121 to 162 after. The threads that did not change rose and fell with the
+rest, so most of that is noise.
 
 **Test.** `a_look_up_is_answered_though_the_workers_move_in_the_middle_of_it`.

@@ -16,4 +16,5 @@ questions. It ends when they have answered.
 **Cost.** One more task for each question that no round carries. A round takes one turn, where it took one for each of
 its readers' steps.
 
-**Test.** `a_reply_that_waits_for_its_reader_keeps_no_turn_from_other_look_ups`.
+**Test.** `a_reply_that_waits_for_its_reader_keeps_no_turn_from_other_look_ups`. In the finder's run, with 512 workers
+and eight readers, look-ups had taken up to 4 s, and none now took half a second.

@@ -32,6 +32,11 @@ Restoring, saving and freeing the state now have threads of their own, as many a
 **Cost.** Unlike a panic, each try costs the nodes that meet it a restart. It works only on Linux. An overflow in a
 look-up, or in reading a request, still aborts that node at once, but is in no log to be replayed.
 
+**Tried for look-ups.** [A patch](../../experiments/look-up-overflow-fails-the-job.patch) makes an overflow in an answer
+the job's failure too. The node then stops with a reason, but the look-up is put to the next generation, so one request
+still stopped two nodes of three within 2 s. The thread keeps its worker's lock, so its node cannot stay, for the
+reasons below. `known_bug_a_look_up_that_overflows_its_stack_stops_its_node` shows it.
+
 **Why a node cannot safely go on.** `known_bug_a_job_that_overflows_its_stack_stops_the_nodes_that_meet_it` shows that
 it stops. We weighed these, and built none:
 
