@@ -5,7 +5,8 @@
 
 Three nodes hold the brief's graph, and take the plain `upgrade`. $TIDEWATER_LAST names the old program.
 The script stands in for a cgroup and a supervisor: it kills a node that passes its budget, and starts it again. No node
-may pass it, and the cluster must take input afterwards, unless `upgrade` refuses for memory.
+may pass it, and the cluster must take input afterwards, on the old build if the upgrade is refused or undone for memory.
+With `--roomy` the nodes have three quarters more, and it may be neither.
 
 With `--control` the new build is a copy of release 0.5, so nothing is converted. With `--late` two nodes
 convert what three had held, which must undo the upgrade, and kill no node.
@@ -29,6 +30,7 @@ from upgrades_harness import Site
 parser = argparse.ArgumentParser()
 parser.add_argument("--control", action="store_true")
 parser.add_argument("--late", action="store_true")
+parser.add_argument("--roomy", action="store_true")
 parser.add_argument("--rolling", action="store_true")
 parser.add_argument("--nodes", type=int)
 parser.add_argument("--replicas", type=int)
@@ -99,6 +101,9 @@ with Site(NODES, *flags, program=OLD) as site:
         budget = max(int(1.07 * max(2 * it["used"], it["needed"] / 0.75)) for it in memories(site))
         os.environ["TIDEWATER_MEMORY"] = f"{budget}MiB"
         restart_all(site)
+    if options.roomy:
+        os.environ["TIDEWATER_MEMORY"] = f"{(budget := budget * 7 // 4)}MiB"
+        restart_all(site)
     site.put([(1, 2, 1)])
     digest, before = close(site), memories(site)
     used = [it["used"] for it in before]
@@ -159,6 +164,13 @@ with Site(NODES, *flags, program=OLD) as site:
             print(f"before the last node started, these were killed: {kills}")
             start_new(NODES - 1)
             has_ended = goes_on()
+    if not has_ended and not options.roomy and any(re.search("was undone.*memory", site.log(it)) for it in site.ids()):
+        print(next(line for it in site.ids() for line in site.log(it).splitlines() if "was undone" in line))
+        with lock:
+            for node in site.ids():
+                site.restart(node, OLD)
+                del programs[node]
+        has_ended = goes_on()
     began, reply = time.time(), (None, "")
     while has_ended and reply[0] != 200 and time.time() - began < options.wait:
         reply = site.ask("PUT", "/v1/inputs/links/batches/last/0", "from,to,delta\n1,2,1\n", seconds=0)

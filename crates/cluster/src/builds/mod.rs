@@ -2,6 +2,7 @@
 //!
 //! A node of any other build takes no workers, no input and no look-up, and soon stops.
 
+mod conversion;
 mod handovers;
 mod read_back;
 mod retreat;
@@ -11,6 +12,7 @@ mod takeover;
 mod trial;
 mod upgrade_hold;
 
+pub(crate) use self::conversion::Conversion;
 pub(crate) use self::handovers::Handovers;
 pub use self::rollout::RolloutStatus;
 pub(crate) use self::rollout::{Arrival, mixed_builds};

@@ -11,7 +11,7 @@ use tidewater_ledger::{BuildStep, FailureKind, JobFailure};
 use tidewater_progress::Epoch;
 
 use super::recorder::Recorder;
-use crate::builds::Trial;
+use crate::builds::{Conversion, Trial};
 use crate::config::planted;
 use crate::context::{Context, Waiter};
 use crate::driver::EngineHandle;
@@ -25,6 +25,7 @@ pub(super) struct JobWatch {
     retries: Option<Epoch>,
     next_at: Duration,
     trial: Trial,
+    conversion: Conversion,
 }
 
 impl JobWatch {
@@ -33,7 +34,12 @@ impl JobWatch {
         let retries = cx.state().builds().failure.as_ref().map(|failure| failure.epoch);
         engine.catch_panics();
         retries.into_iter().for_each(|last| engine.run_singly_through(last));
-        JobWatch { retries, next_at: cx.now, trial: Trial::default() }
+        JobWatch {
+            retries,
+            next_at: cx.now,
+            trial: Trial::default(),
+            conversion: Conversion::default(),
+        }
     }
 
     /// The member has a `recorder` to show once it has started. It `is_saving` from a cut until that
@@ -63,7 +69,7 @@ impl JobWatch {
     }
 
     fn step(
-        &self,
+        &mut self,
         cx: &Context,
         handle: &EngineHandle,
         recorder: Option<&Recorder>,
@@ -88,7 +94,10 @@ impl JobWatch {
                 }
                 (None, None) => {
                     let has_passed = match builds.is_on_trial() {
-                        true => builds.is_fenced(recorder?.unconfirmed()),
+                        true if !builds.is_fenced(recorder?.unconfirmed()) => false,
+                        true => {
+                            self.conversion.judge(cx).map_err(|why| handle.engine.fail(why)).ok()?
+                        }
                         // Format 15 is kept until a generation has loaded the checkpoint.
                         false => recorder.is_some() && cx.state().format() < 16,
                     };
