@@ -4,7 +4,9 @@ import json
 import re
 import shutil
 import subprocess
+import threading
 from collections.abc import Callable
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 import pytest
@@ -209,3 +211,29 @@ def test_an_upgrade_keeps_the_look_ups_and_feeds_of_the_epochs_before_it(
     assert json.loads(site.ask("/v1/accounts/7"))["epoch"] == 2
     site.pass_epochs(1)
     assert read() == before and site.status()["oldest_epoch"] == 0
+
+
+def test_a_backup_is_made_though_the_node_that_is_asked_can_only_read_the_store(
+    sites: Sites, s3: S3Server, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    class EmptyAndReadOnly(BaseHTTPRequestHandler):
+        def do_HEAD(self) -> None:
+            self.send_error(404)
+
+        def do_PUT(self) -> None:
+            self.rfile.read(int(self.headers["content-length"]))
+            self.send_error(403)
+
+        do_GET = do_HEAD
+
+    (site := sites()).pass_epochs(1)
+    site.kill(2)
+    with ThreadingHTTPServer(("127.0.0.1", 0), EmptyAndReadOnly) as store:
+        threading.Thread(target=store.serve_forever, daemon=True).start()
+        monkeypatch.setenv("AWS_ENDPOINT_URL", f"http://127.0.0.1:{store.server_port}")
+        site.start(2)
+        site.ask("/readyz", node=2)
+        path = f"/v1/backups/{json.loads(site.ask('/v1/backups', {'url': s3.url}, node=2))['id']}"
+        eventually(lambda: site.client().get(path)["state"] != "running")
+        store.shutdown()
+    assert site.client().get(path)["state"] == "finished"

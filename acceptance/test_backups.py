@@ -152,6 +152,18 @@ def test_a_backup_keeps_its_epoch_while_checkpoints_trim_it_and_another_node_is_
     sites(empty=True).restore(s3.url, last).pass_epochs(1)
 
 
+def test_a_backup_that_was_offered_to_no_other_node_outlasts_the_killing_of_its_own(sites, s3):
+    [last] = (old := sites(nodes=1)).pass_epochs(1)
+    s3.pause()
+    backup = old.begin_backup(s3.url)
+    eventually(s3.has_unread_request)
+    old.stop()
+    old.start_all()
+    s3.resume()
+    assert "begins again" in backup.stderr.readline()
+    assert result_of(backup)["digest"] == last.digest
+
+
 def test_a_backup_and_a_restore_both_outlast_the_killing_of_every_node(sites, s3, capfd):
     old = sites()
     last = old.pass_epochs(PAST_A_CHECKPOINT)[-1]

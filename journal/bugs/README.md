@@ -32,7 +32,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 
 | Entry | In short |
 |---|---|
-| [a-conversion-outgrew-the-memory](a-conversion-outgrew-the-memory.md) | An upgrade that converts the graph outgrew the memory |
 | [a-false-leap-was-believed-for-having-lasted](a-false-leap-was-believed-for-having-lasted.md) | A false leap of the clocks was believed for having lasted |
 | [a-leap-passed-for-an-outage](a-leap-passed-for-an-outage.md) | A leap of the clocks passed for an outage |
 | [a-node-that-was-away-fetched-all-that-was-saved](a-node-that-was-away-fetched-all-that-was-saved.md) | A node that was away fetched all that was saved |
@@ -84,6 +83,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-connector-of-several-topics-was-advised-to-move](a-connector-of-several-topics-was-advised-to-move.md) | A connector of several topics was advised `--move-to-keys` |
+| [a-conversion-outgrew-the-memory](a-conversion-outgrew-the-memory.md) | An upgrade that converts the graph outgrew the memory |
 | [a-conversion-ran-twice](a-conversion-ran-twice.md) | A conversion ran twice if a node came late to an upgrade |
 | [a-copied-keyed-source-forgot-its-era](a-copied-keyed-source-forgot-its-era.md) | A copy of a keyed source took loads that did nothing |
 | [a-debug-build-misread-a-releases-text-ids](a-debug-build-misread-a-releases-text-ids.md) | A debug build would have misread a release's text ids |

@@ -18,10 +18,14 @@ the time steps.
 A follower whose clock returns to where it was before a step back now reports that as the time that it expects. So a
 majority knows it, though the leader has been rebooted.
 
+**The first fix took up undone leaps.** An independent test restarted all nodes after `set-time-back`. Each applied its
+old log, followed the leap in it, and then held closes, or believed a second leap. The note now names the last entry
+that it knew, and only later ones count. One of those that sets the time back voids it. Until a node has caught up, it
+reports no time that is ahead of its own clock. The test is `a_restart_does_not_take_up_a_leap_that_has_been_undone`.
+
 **Cost.** A virtual machine that is paused while its node is down loses that time from its boot clock. The cluster then
-keeps its own time, with a warning, as it does if the nodes were running. A restart of all nodes no longer makes a step
-back believed at once: close an epoch with `at=now`. Tests that stand in for an outage by shifting the clocks must now
-void the note too.
+keeps its own time, with a warning, as it does if the nodes were running. Tests that stand in for an outage by shifting
+the clocks must now void the note too.
 
 **What is left.** After a reboot of all machines, only the clocks say how long they were off. We tried
 [a refusal](../../experiments/long-outages-need-confirming.patch): an outage of over half an hour counts as a leap until

@@ -22,3 +22,7 @@ kept up to 15 s longer.
 its first page. The first page that holds an epoch now waits for it, unless its node has no majority. That puts one
 commit into that page, and none into other reads. The test is
 `test_a_paged_read_keeps_its_epoch_when_all_nodes_die_just_after_its_first_page`.
+
+That wait at first had no bound, and never asked again for a hold that had been refused for want of a leader. An
+independent test got pages that never came, and 540 empty commits a second. The page now asks once itself, and waits for
+one more commit. `a_page_whose_hold_was_refused_never_comes.py` shows it.

@@ -111,11 +111,16 @@ impl Gateway {
         let noting = async { (reply.await, HELD.with(Cell::get)) };
         let (reply, held) = HELD.scope(Cell::new(None), noting).await;
         let Some(epoch) = held else { return reply };
-        let is_lacking = || self.events.read(move |it| it.ledger().state().lacks_hold(epoch));
         let logged = async {
-            // It follows the hold into the log.
-            let next = |node: &mut Node, now| node.ask_ledger(ledger::Ledger::catch_up, now);
-            while is_lacking().await == Some(true) && self.request(next).await.is_ok() {}
+            if self.events.read(move |it| it.ledger().state().lacks_hold(epoch)).await? {
+                // The first request may have been refused. If it is still on its way, only the last of these waits.
+                let hold = move |it: &mut ledger::Ledger, now| it.hold(epoch, now);
+                self.request(move |node, now| node.ask_ledger(hold, now)).await.ok()?;
+                self.request(|node, now| node.ask_ledger(ledger::Ledger::catch_up, now))
+                    .await
+                    .ok()?;
+            }
+            Some(())
         };
         if self.view.borrow().health.doubt.is_none() {
             Box::pin(self.unless_doubt_lasts(logged)).await.ok();

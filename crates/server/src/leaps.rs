@@ -16,7 +16,9 @@ use crate::timings::{END_OF_A_SHORTAGE, NOTE_CLOCK_EVERY, SHORTAGE_ENDS_LEAP_AFT
 /// Keeps the `note` up to date, for as long as the node runs.
 pub(crate) async fn keep_note(mut note: ClockNote, gateway: Arc<Gateway>) {
     while let Some(memory) = gateway.events.read(|node| node.ledger().clock_memory()).await {
-        note.update(memory).await;
+        if let Some(memory) = memory {
+            note.update(memory).await;
+        }
         sleep(NOTE_CLOCK_EVERY).await;
     }
 }

@@ -243,7 +243,7 @@ impl Parts {
         ));
         let started = Instant::now();
         let clock_note = ClockNote::new(&options.data, started);
-        settings.ledger.clock_memory = clock_note.read().unwrap_or_default();
+        settings.ledger.clock_memory = clock_note.read();
         let control = Control {
             node: build_node(&job, settings, stored, &runner, &disk)?,
             started,

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tidewater_dataflow::Engine;
+
 use crate::context::Context;
 use crate::protocol::limit_of;
 
@@ -15,8 +17,12 @@ pub(crate) struct Conversion {
 }
 
 impl Conversion {
-    /// For a member that has given every digest: whether it has passed yet, or why it has failed.
-    pub fn judge(&mut self, cx: &Context) -> Result<bool, String> {
+    /// For a member that has given every digest: whether it has passed yet. If it never will, its `engine` fails.
+    pub fn has_passed(&mut self, cx: &Context, engine: &Engine) -> bool {
+        self.judge(cx).map_err(|why| engine.fail(why)) == Ok(true)
+    }
+
+    fn judge(&mut self, cx: &Context) -> Result<bool, String> {
         if !(cx.state().format() + 1..=cx.config.ledger.format).contains(&UNCONVERTED_SINCE_FORMAT)
         {
             return Ok(true);

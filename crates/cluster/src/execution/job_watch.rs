@@ -63,6 +63,7 @@ impl JobWatch {
             && let Some((recorder, shadow)) = recorder.zip(cx.generation(handle.generation))
             && recorder.difference().is_none()
             && let Some(step) = self.trial.step(cx, shadow, recorder.unconfirmed())
+            && self.conversion.has_passed(cx, &handle.engine)
         {
             cx.request(Waiter::Nobody, |ledger, now| ledger.take_build_step(step, now));
         }
@@ -95,9 +96,7 @@ impl JobWatch {
                 (None, None) => {
                     let has_passed = match builds.is_on_trial() {
                         true if !builds.is_fenced(recorder?.unconfirmed()) => false,
-                        true => {
-                            self.conversion.judge(cx).map_err(|why| handle.engine.fail(why)).ok()?
-                        }
+                        true => self.conversion.has_passed(cx, &handle.engine),
                         // Format 15 is kept until a generation has loaded the checkpoint.
                         false => recorder.is_some() && cx.state().format() < 16,
                     };

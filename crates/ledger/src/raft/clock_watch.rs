@@ -5,7 +5,7 @@
 //! [that](super::clocks) instead.
 //!
 //! A node tells the leader if its clock has lately fallen behind what it expects. It also tells what that is,
-//! for a leader that has just started. A node's next run [takes that up](ClockWatch::resuming), if the machine has run on.
+//! for a leader that has just started. A node's next run [takes that up](ClockMemory), if the machine has run on.
 //! But after a reboot of all machines, a leap cannot be told from the time for which they were down.
 
 use std::time::Duration;
@@ -32,6 +32,15 @@ impl Reading {
     }
 }
 
+/// What a node knows of the time, for its next run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockMemory {
+    /// The last entry that it has applied, and the time that it expected then.
+    pub as_of: (u64, Timestamp),
+    /// What each of its clocks would have read when the monotonic one read zero.
+    pub times: [Option<Timestamp>; 3],
+}
+
 #[derive(Default)]
 pub(crate) struct ClockWatch {
     /// A time that had surely come, and by when on the monotonic clock.
@@ -44,8 +53,10 @@ pub(crate) struct ClockWatch {
     has_seen_vouched: bool,
     /// Whether this run has seen the log take any time for the present, even one slow clock's.
     has_seen_time: bool,
-    /// Whether it has resumed, and has yet to apply an entry of this run. The old ones say nothing of the present.
-    is_replaying: bool,
+    /// The last entry that has been applied, and the time that was expected then.
+    observed: Option<(u64, Timestamp)>,
+    /// The same of the run that it has resumed, until it has applied an entry of this one.
+    replaying: Option<(u64, Timestamp)>,
     /// The state's doubt, and for how long it has lasted.
     logged: Option<(ClockDoubt, Duration)>,
     /// What the clocks read when that was logged.
@@ -63,29 +74,44 @@ pub(crate) struct ClockWatch {
 }
 
 impl ClockWatch {
-    /// With an earlier run's [`memory`](Self::memory), the node goes on as if it had only been paused.
-    pub fn resuming(memory: [Option<Timestamp>; 3]) -> Self {
-        let [shown, before_leap, before_step] = memory.map(|it| Some((it?, Duration::ZERO)));
-        let knows = shown.is_some();
+    /// With an earlier run's `memory`, the node goes on as if it had only been paused.
+    pub fn resuming(memory: ClockMemory) -> Self {
+        let [shown, before_leap, before_step] = memory.times.map(|it| Some((it?, Duration::ZERO)));
         Self {
             reached: shown,
             shown,
             before_leap,
             before_step,
-            is_fresh: knows,
-            has_seen_vouched: knows,
-            has_seen_time: knows,
-            is_replaying: knows,
+            is_fresh: true,
+            has_seen_vouched: true,
+            has_seen_time: true,
+            replaying: Some(memory.as_of),
             ..Self::default()
         }
     }
 
-    /// Its times, as of when the monotonic clock read zero. There are none until a majority has vouched for the present.
-    pub fn memory(&self) -> [Option<Timestamp>; 3] {
-        [self.shown, self.before_leap, self.before_step].map(|it| {
-            let (time, at) = it.filter(|_| self.is_fresh && self.has_seen_vouched)?;
-            Some(Timestamp(time.0.saturating_sub(at.as_millis() as i64)))
-        })
+    /// There is none until this run has caught up, and a majority has vouched for the present.
+    pub fn memory(&self) -> Option<ClockMemory> {
+        let at_zero = |(time, at): (Timestamp, Duration)| {
+            Timestamp(time.0.saturating_sub(at.as_millis() as i64))
+        };
+        let times = [self.shown, self.before_leap, self.before_step].map(|it| it.map(at_zero));
+        let knows = self.is_fresh && self.has_seen_vouched && self.replaying.is_none();
+        Some(ClockMemory { as_of: self.observed.filter(|_| knows)?, times })
+    }
+
+    /// Returns whether the earlier run had applied this `state` already. A later one may void its memory.
+    fn replay(&mut self, state: &State) -> bool {
+        let Some((applied, latest)) = &mut self.replaying else { return false };
+        if state.applied() <= *applied {
+            return true;
+        }
+        match state.time().filter(|_| state.clock_doubt().is_none()) {
+            // The time has gone back while this node was away.
+            Some(time) if time + CLOCKS_DOUBTED_BEYOND < *latest => *self = Self::default(),
+            time => *latest = time.unwrap_or(*latest).max(*latest),
+        }
+        false
     }
 
     /// Takes what has been applied. It `is_caught_up` if it has an entry that is newer than this run.
@@ -96,6 +122,8 @@ impl ClockWatch {
         own: Option<Reading>,
         now: Duration,
     ) {
+        self.replaying.take_if(|_| is_caught_up);
+        let is_old = self.replay(state);
         // A leap is not believed for having lasted while the cluster keeps its own time.
         let departure = state.departed_clocks().zip(state.time()).map(|(clocks, own)| {
             if clocks > own { ClockDoubt::Leapt(own) } else { ClockDoubt::Behind(own) }
@@ -105,18 +133,22 @@ impl ClockWatch {
         let last_close = state.last_closed_at().filter(|_| !state.is_replaying());
         let vouched = if state.clock_doubt().is_some() { self.vouched } else { state.time() };
         self.vouched = vouched.max(last_close);
+        if is_old {
+            return;
+        }
         let trusted = match self.logged {
             Some((ClockDoubt::Leapt(time) | ClockDoubt::Behind(time), _)) => Some(time),
             Some((ClockDoubt::SetBack(_), _)) | None => state.time(),
         };
-        self.is_replaying &= !is_caught_up;
-        if let Some((ClockDoubt::Leapt(time), _)) = self.logged.filter(|_| !self.is_replaying) {
+        if let Some((ClockDoubt::Leapt(time), _)) = self.logged.filter(|_| self.replaying.is_none())
+        {
             self.before_leap = Some((time, now));
         }
         let reached = trusted.max(last_close);
         // An early time may only have been applied late. If this node's clock shows it too, most were set back.
-        let own =
-            own.filter(|_| !self.is_replaying).map(|it| it.time + now.saturating_sub(it.taken));
+        let own = own
+            .filter(|_| self.replaying.is_none())
+            .map(|it| it.time + now.saturating_sub(it.taken));
         let is_present = own.zip(trusted).is_some_and(|(own, time)| {
             Duration::from_millis(own.0.abs_diff(time.0)) < CLOCKS_DOUBTED_BEYOND / 2
         });
@@ -148,6 +180,7 @@ impl ClockWatch {
         self.has_seen_vouched |=
             is_caught_up && state.clock_doubt().is_none() && !state.is_time_unshared;
         self.is_fresh |= is_caught_up && !state.is_time_unshared;
+        self.observed = self.shown.map(|it| (state.applied(), run_on(it, now)));
     }
 
     /// What this node, whose clock has that reading, has to tell a leader.
@@ -156,6 +189,9 @@ impl ClockWatch {
         // A leader that has restarted since the step does not know that this undoes it.
         let from = if self.undoes_a_step(shown, now) { self.before_step } else { self.shown };
         let expected = from.map(|it| run_on(it, now));
+        // The time may have been set back in an entry that this run has yet to apply.
+        let expected =
+            expected.filter(|&it| self.replaying.is_none() || it <= shown + CLOCK_SET_BACK_BEYOND);
         let is_set_right = self.before_leap.map(|it| run_on(it, now)).is_some_and(|right| {
             right.since(shown) <= CLOCK_SET_BACK_BEYOND
                 && shown.since(right) <= CLOCKS_DOUBTED_BEYOND

@@ -96,7 +96,7 @@ impl Consensus {
             holds_epoch_timer: false,
             clock: None,
             logs_time: false,
-            clock_watch: ClockWatch::resuming(config.clock_memory),
+            clock_watch: config.clock_memory.map(ClockWatch::resuming).unwrap_or_default(),
             epoch_start: EpochStart::Unknown,
             last_term_led: None,
             following: Following::default(),

@@ -282,6 +282,43 @@ fn a_leap_while_every_node_is_down_is_not_believed_if_their_machines_have_run_on
 }
 
 #[test]
+fn a_restart_does_not_take_up_a_leap_that_has_been_undone() {
+    for seed in 0..36 {
+        let (mut world, all) = (timed(3, seed), [0, 1, 2]);
+        restart_with_clocks(&mut world, ORIGIN + YEAR);
+        world.run_for(seconds(5));
+        let is_one_away = seed % 3 == 2;
+        if is_one_away {
+            world.kill_process(2);
+        }
+        set_clocks(&mut world, &all, ORIGIN);
+        world.run_for(seconds(5));
+        // A close only confirms the step, so the last epoch keeps the leap's time, and a second leap is none.
+        match seed % 3 == 1 || seed / 3 % 2 == 0 {
+            true => drop(take_step(&mut world, TimeStep::SetBack).unwrap()),
+            false => close_now(&mut world),
+        }
+        world.run_for(seconds(10));
+        match is_one_away {
+            true => (0..2).for_each(|node| world.kill(node)),
+            false => all.into_iter().for_each(|node| world.kill_process(node)),
+        }
+        set_clocks(&mut world, &all, ORIGIN + YEAR * (seed % 3 == 1).into());
+        all[is_one_away.into()..].iter().for_each(|&node| world.start(node));
+        world.run_for(seconds(10));
+        let open = world.ledger(2).state().open_epoch();
+        world.run_for(seconds(3));
+        let state = world.ledger(2).state();
+        assert!(state.open_epoch() > open, "seed {seed}: {}", warning(&world, 2));
+        let time = state.time().unwrap();
+        assert!(
+            time <= present(&world) && present(&world) < time + seconds(4),
+            "seed {seed}: {time}"
+        );
+    }
+}
+
+#[test]
 fn a_true_outage_needs_no_operator_whichever_machines_have_been_rebooted() {
     for seed in 0..16 {
         let mut world = timed(3, seed);

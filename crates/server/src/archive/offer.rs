@@ -16,7 +16,7 @@ use tracing::info;
 use super::backup::{OwnBackup, begin};
 use super::copier::Copier;
 use super::coverage::{is_archives, is_on_offer};
-use super::layout::LATEST;
+use super::layout::{self, CLUSTER, LATEST};
 use crate::timings::{LOOK_FOR_COPIES_EVERY, OFFER_BACKUP_AFTER, OFFER_BACKUP_FOR};
 
 /// The first format that has the steps.
@@ -109,6 +109,9 @@ async fn adopt(copier: Arc<Copier>, id: u64, url: String, kept: KeptBackup) {
     sleep(OFFER_BACKUP_FOR).await;
 }
 
+/// Reads from the store, and writes what any backup would.
 async fn reach(copier: &Copier, url: &str) -> Result<()> {
-    copier.signed_store(url).await?.len_of(LATEST).await.map(drop)
+    let store = copier.signed_store(url).await?;
+    store.len_of(LATEST).await?;
+    layout::write(&store, CLUSTER, &store.folder_name()).await
 }

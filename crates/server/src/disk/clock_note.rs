@@ -7,18 +7,18 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use serde::{Deserialize, Serialize};
-use tidewater_ledger::Timestamp;
+use tidewater_ledger::{ClockMemory, Timestamp};
 use tokio::sync::oneshot;
 
 use super::files::CLOCK;
 use crate::timings::CLOCK_NOTE_IS_WITHIN;
 use crate::{durable, os};
 
-type Memory = [Option<Timestamp>; 3];
-
 #[derive(Serialize, Deserialize)]
 struct Note {
     boot: String,
+    /// The last entry that the node had applied, and the time then, in milliseconds.
+    as_of: (u64, i64),
     /// Each of the node's times as of that boot, in milliseconds.
     times: [Option<i64>; 3],
 }
@@ -42,15 +42,16 @@ impl ClockNote {
         os::since_boot().as_millis() as i64 - self.started.elapsed().as_millis() as i64
     }
 
-    pub(crate) fn read(&self) -> Option<Memory> {
+    pub(crate) fn read(&self) -> Option<ClockMemory> {
         let note: Note = serde_json::from_slice(&std::fs::read(&self.path).ok()?).ok()?;
         let moved = |time: Option<i64>| Some(Timestamp(time?.saturating_add(self.start())));
-        (Some(note.boot) == self.boot).then(|| note.times.map(moved))
+        let as_of = (note.as_of.0, Timestamp(note.as_of.1));
+        (Some(note.boot) == self.boot).then(|| ClockMemory { as_of, times: note.times.map(moved) })
     }
 
     /// Writes the note, unless it says nearly that already. A note that cannot be brought up to date is removed.
-    pub(crate) async fn update(&mut self, memory: Memory) -> Option<()> {
-        let times = memory.map(|it| Some(it?.0.saturating_sub(self.start())));
+    pub(crate) async fn update(&mut self, memory: ClockMemory) -> Option<()> {
+        let times = memory.times.map(|it| Some(it?.0.saturating_sub(self.start())));
         let is_near = |(new, old): (&Option<i64>, &Option<i64>)| match new.zip(*old) {
             Some((new, old)) => Duration::from_millis(new.abs_diff(old)) < CLOCK_NOTE_IS_WITHIN,
             None => new == old,
@@ -58,7 +59,8 @@ impl ClockNote {
         if times.iter().zip(&self.written).all(is_near) {
             return Some(());
         }
-        let text = serde_json::to_string(&Note { boot: self.boot.clone()?, times }).ok()?;
+        let as_of = (memory.as_of.0, memory.as_of.1.0);
+        let text = serde_json::to_string(&Note { boot: self.boot.clone()?, as_of, times }).ok()?;
         let (path, (done, outcome)) = (self.path.clone(), oneshot::channel());
         let write = move || {
             let outcome = durable::replace_private(&path, &text);
