@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 # Runs only when named.
 # Racy: a page must be in the making just as the majority returns.
-"""The node that has the only worker loses its majority for 5 s, while clients read pages of announced epochs. Every read
-must get a reply. With --control no node is paused.
+"""The node that has the only worker loses its majority for 5 s, while clients read pages of announced epochs.
+Every read must get a reply. With --control no node is paused.
 """
 
 import signal

@@ -102,6 +102,15 @@ impl ClockDoubt {
     }
 }
 
+/// What a node knows of the time, for its next run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockMemory {
+    /// The last entry that it has applied, and the time that it expected then.
+    pub as_of: (u64, Timestamp),
+    /// What each of its clocks would have read when the monotonic one read zero.
+    pub times: [Option<Timestamp>; 3],
+}
+
 impl Timestamp {
     /// The first that RFC 3339 can write: the start of the year 0.
     pub const FIRST_WRITABLE: Self = Self(-62_167_219_200_000);

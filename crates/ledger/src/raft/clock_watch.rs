@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use crate::State;
 use crate::message::ClockReport;
-use crate::time::{ClockDoubt, Timestamp};
+use crate::time::{ClockDoubt, ClockMemory, Timestamp};
 use crate::timing::{
     CLOCK_RUNS_ON_FOR, CLOCK_SET_BACK_BEYOND, CLOCKS_AGREE_WITHIN, CLOCKS_DOUBTED_BEYOND,
     leap_must_last,
@@ -30,15 +30,6 @@ impl Reading {
     pub fn at(self, now: Duration) -> Timestamp {
         self.time + now.saturating_sub(self.taken).min(CLOCK_RUNS_ON_FOR)
     }
-}
-
-/// What a node knows of the time, for its next run.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ClockMemory {
-    /// The last entry that it has applied, and the time that it expected then.
-    pub as_of: (u64, Timestamp),
-    /// What each of its clocks would have read when the monotonic one read zero.
-    pub times: [Option<Timestamp>; 3],
 }
 
 #[derive(Default)]
