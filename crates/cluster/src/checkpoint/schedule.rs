@@ -33,8 +33,12 @@ const INPUT_OF_TIGHT_ROOM_ONE_IN: u64 = 64;
 
 /// A checkpoint to plan at the first epoch that its saver cannot have closed.
 pub(crate) enum Save {
-    Full(Generation),
-    Increment { generation: Generation, segments: u32 },
+    /// It says why no increment will do.
+    Full(Generation, &'static str),
+    Increment {
+        generation: Generation,
+        segments: u32,
+    },
 }
 
 /// When the chain's owner may swap members.
@@ -203,7 +207,8 @@ impl Scheduler {
     /// The full save that waits for a close, if only an increment fits.
     pub fn oversized_cut(&self, cx: &Context) -> Option<Cut> {
         let full = cx.state().pending_checkpoint().filter(|it| !it.is_increment())?.cut();
-        (self.only_increments_fit() && full.epoch == cx.state().open_epoch()).then_some(full)
+        let is_hopeless = self.only_increments_fit() && !self.attempts.may_have_shrunk(cx);
+        (is_hopeless && full.epoch == cx.state().open_epoch()).then_some(full)
     }
 
     /// The generation that must give way to another, because only an increment fits, and none of them
@@ -247,11 +252,26 @@ impl Scheduler {
         space: &DiskSpace,
         demand: Demand,
     ) -> Option<Save> {
-        let (state, view) = (cx.state(), cx.state().checkpoints());
-        let is_pending = state.pending_checkpoint().is_some();
-        if is_pending || state.builds().fence.is_some() || self.attempts.is_resting(cx) {
+        let is_pending = cx.state().pending_checkpoint().is_some();
+        if is_pending || cx.state().builds().fence.is_some() || self.attempts.is_resting(cx) {
             return None;
         }
+        self.next_by_the_last(cx, announcer, space, demand).or_else(|| {
+            self.attempts.may_have_shrunk(cx).then_some(())?;
+            let saver = choose_saver(cx, announcer, true, &self.unable_to_read)?;
+            Some(Save::Full(saver, "input has long waited for room, and the state may have shrunk"))
+        })
+    }
+
+    /// The same, if the state is about as large as it was at the last checkpoint.
+    fn next_by_the_last(
+        &self,
+        cx: &Context,
+        announcer: &Announcer,
+        space: &DiskSpace,
+        demand: Demand,
+    ) -> Option<Save> {
+        let (state, view) = (cx.state(), cx.state().checkpoints());
         // If input waits for it, it is tried however large it is expected to be. That is only a guess.
         let input_waits = demand.is_refused_by_disks
             || space.has_only_the_reserve(cx)
@@ -281,6 +301,12 @@ impl Scheduler {
         if !holds_back_input && !slack.is_some_and(is_due) {
             return None;
         }
+        let why_full = match owner {
+            None => "no generation knows what has changed since the last",
+            Some(_) if increment.is_some() => "the owner of the chain has stood still",
+            Some(_) if input_waits => "input waits for room on the disks",
+            Some(_) => "an increment would need every image, or more room",
+        };
         let is_passed_over = |it| tight.is_none() && self.laggard.is_passed_over(cx, announcer, it);
         match increment.filter(|&(owner, _)| !is_passed_over(owner)) {
             Some((owner, segments)) => {
@@ -289,7 +315,8 @@ impl Scheduler {
             None if self.only_increments_fit() => None,
             // The disks have room for two full saves, and a slower replica may be holding one of them.
             None if view.first_untrimmed() < view.first_unsaved() => None,
-            None => choose_saver(cx, announcer, &self.unable_to_read).map(Save::Full),
+            None => choose_saver(cx, announcer, demand.is_wanted, &self.unable_to_read)
+                .map(|it| Save::Full(it, why_full)),
         }
     }
 }
@@ -318,11 +345,13 @@ fn patient_budget(cx: &Context) -> Duration {
     cx.config.checkpoints.replay_budget.max(LONG_REPLAY)
 }
 
-/// Of the generations that keep up, the one that is seldom first has least to lose. But if data is
-/// unreadable, one that is at all behind may never get further.
+/// Of the generations that keep up, the one that is seldom first has least to lose. But a save that `is_wanted` soon
+/// should not wait for the leader, which has least time for its share. And if data is unreadable, a generation that is
+/// at all behind may never get further.
 fn choose_saver(
     cx: &Context,
     announcer: &Announcer,
+    is_wanted: bool,
     unable_to_read: &[Generation],
 ) -> Option<Generation> {
     let is_readable = cx.state().unreadable_blobs() == 0;
@@ -331,6 +360,9 @@ fn choose_saver(
     let furthest = || {
         cx.generations().max_by_key(|it| (announcer.unfinished_in(it), can_go_on(it.generation)))
     };
-    let loser = keeping_up.min_by_key(|record| announcer.recent_wins(record.generation));
+    let has_leader =
+        |it: &GenerationRecord| it.members.iter().any(|member| member.node == cx.node());
+    let loser = keeping_up
+        .min_by_key(|it| (is_wanted && has_leader(it), announcer.recent_wins(it.generation)));
     loser.or_else(furthest).map(|record| record.generation)
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use compact_str::CompactString;
-use tidewater::{Epoch, Keyed, Retention, Router, Scope, SegmentSet, Timestamp, WorkerId};
+use tidewater::{Epoch, Keyed, Locked, Retention, Router, Scope, SegmentSet, Timestamp, WorkerId};
 
 use crate::dated::{Dated, Table};
 use crate::dormant::{Dormant, Missed};
@@ -31,8 +31,8 @@ pub struct Keys {
     sources: Dated<u64, CompactString>,
     bounds: Dated<u64, Bounds>,
     lapses: Lapses<Key, Entry>,
-    /// Those of all the keys. They are not stored, but counted when first asked for.
-    heap_bytes: Option<u64>,
+    /// These are not stored, but counted when first asked for.
+    totals: Option<[u64; 2]>,
     marks_lapses: Box<dyn Fn(Epoch) -> bool + Send>,
     close: Close,
     /// What the epoch has yet to get through: rows, keys that may have to go, and parts to search for more.
@@ -45,6 +45,14 @@ pub struct Keys {
 
 fn bounds_of(source: u64, all: &Keyed<u64, Bounds>) -> Bounds {
     all.get(&source).copied().unwrap_or_default()
+}
+
+/// Notes in the totals that a key's entry has changed.
+fn total([heap_bytes, timed]: &mut [u64; 2], key: &Key, change: [Option<Entry>; 2]) {
+    let [before, after] = change.map(|it| it.map_or(0, |_| key.heap_bytes()));
+    *heap_bytes = *heap_bytes + after - before;
+    let [before, after] = change.map(|it| u64::from(it.and_then(Entry::lapses_at).is_some()));
+    *timed = *timed + after - before;
 }
 
 impl Keys {
@@ -60,7 +68,7 @@ impl Keys {
             sources: SOURCES.open(scope, retention),
             bounds: BOUNDS.open(scope, retention),
             lapses: Lapses::new(|entry: &Entry| entry.lapses_at()),
-            heap_bytes: None,
+            totals: None,
             marks_lapses: Box::new(scope.has_format(LAPSES_MARKED_SINCE_FORMAT)),
             close: Close { now: Timestamp(i64::MIN), marks_lapses: false },
             rows: Vec::new(),
@@ -78,13 +86,13 @@ impl Keys {
         self.sources.expire();
         self.bounds.expire();
         let bounds = self.bounds.now();
-        if bounds.iter().any(|it| it.1.horizon > 0) {
+        if bounds.iter().any(|it| *it.1 != Bounds::default()) {
             let mut entries = self.entries.write(epoch);
             let part = entries.present.part(epoch.0 as usize % SegmentSet::COUNT);
             let needless = part.filter(|(key, it)| it.is_needless(bounds_of(key.source, &bounds)));
             let needless = needless.filter(|it| self.dormant.get(it.0).is_none());
             for key in Vec::from_iter(needless.map(|it| it.0.clone())) {
-                self.heap_bytes.iter_mut().for_each(|it| *it -= key.heap_bytes());
+                self.totals.iter_mut().for_each(|it| it[0] -= key.heap_bytes());
                 entries.set(key, None);
             }
         }
@@ -95,11 +103,17 @@ impl Keys {
         self.entries.now().is_empty() && self.dormant.is_empty()
     }
 
-    /// How many keys it has, and the bytes that they take on the heap.
-    pub fn size(&mut self) -> (u64, u64) {
-        let entries = self.entries.now();
-        let count = || entries.iter().map(|it| it.0.heap_bytes()).sum();
-        (entries.len() as u64, *self.heap_bytes.get_or_insert_with(count))
+    pub fn now(&self) -> Locked<'_, Key, Entry> {
+        self.entries.now()
+    }
+
+    /// The keys' bytes on the heap, and how many of them will lapse.
+    pub fn totals(&mut self) -> [u64; 2] {
+        *self.totals.get_or_insert_with(|| {
+            let (mut totals, entries) = ([0; 2], self.entries.now());
+            entries.iter().for_each(|(key, &it)| total(&mut totals, key, [None, Some(it)]));
+            totals
+        })
     }
 
     /// Takes one of the epoch's rows, before [`Self::start`].
@@ -144,7 +158,10 @@ impl Keys {
             self.listed = leaving;
         } else if let Some(part) = self.parts.next() {
             let changing = entries.present.part(part).filter(|&(key, &entry)| {
-                entry.within(bounds_of(key.source, &all.present), self.close) != Some(entry)
+                // A needless key waits for its turn, so a floor's work follows the links that it removes.
+                let matters = entry.pair().is_some() || self.dormant.get(key).is_some();
+                matters
+                    && entry.within(bounds_of(key.source, &all.present), self.close) != Some(entry)
             });
             self.listed.extend(changing.map(|it| it.0.clone()));
         } else {
@@ -178,10 +195,7 @@ impl Keys {
             if let Some(until) = after.filter(|_| after != before) {
                 self.lapses.note(key.clone(), until);
             }
-            if let Some(bytes) = &mut self.heap_bytes {
-                *bytes = *bytes + new.map_or(0, |_| key.heap_bytes())
-                    - old.map_or(0, |_| key.heap_bytes());
-            }
+            self.totals.iter_mut().for_each(|it| total(it, &key, [old, new]));
             entries.set(key, new);
         }
         Some(AT_A_TIME)
