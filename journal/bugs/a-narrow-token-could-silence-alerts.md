@@ -19,4 +19,8 @@ token that may send to every input can clear the flags anyway.
 **Cost.** The alerts of a `load` with a narrow token are posted, marked as `loading`. Until an upgrade from 0.6 has
 finished, the ledger does not know whose a mark is.
 
-**Test.** `test_a_sender_of_one_input_cannot_have_the_others_alerts_left_out`.
+The first fix trusted every mark that was older than that, as an independent test showed. Those now count as a narrow
+token's, so the alerts of a load that spans the upgrade are posted.
+
+**Tests.** `test_a_sender_of_one_input_cannot_have_the_others_alerts_left_out` and
+`a_loads_mark_from_an_earlier_format_counts_as_a_narrow_tokens_until_it_is_set_again`.

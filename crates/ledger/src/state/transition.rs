@@ -14,6 +14,7 @@ use super::checkpoints::{self, Checkpoints};
 use super::command::{Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk};
 use super::format_gate::has_first_build;
 use super::leaps::{LEAPS_SINCE_FORMAT, TimeStep};
+use super::owners::narrow_loads::NARROW_LOADS_SINCE_FORMAT;
 use super::reliance::RELIANCE_SINCE_FORMAT;
 use super::resizing::may_advance;
 use super::times::MOST_KEPT;
@@ -450,7 +451,8 @@ impl Transition<'_> {
         if deletes && before.is_some() && state.format >= 17 {
             state.deletions.note(&name);
         }
-        state.sections.narrow_loads.note(name.clone(), is_narrow && !deletes);
+        let is_trusted = !is_narrow && !deletes && state.format >= NARROW_LOADS_SINCE_FORMAT;
+        state.sections.narrow_loads.note(name.clone(), is_trusted);
         state.earlier_bookmarks.note(name, before, &state.epochs);
         Ok(())
     }
@@ -595,7 +597,9 @@ impl Transition<'_> {
         let (epoch, was_replaying) = (self.state.open_epoch(), self.state.is_replaying());
         let is_held_back = self.state.times.close(epoch, self.state.sections.time_limit);
         self.note_skipped_time(epoch, is_held_back);
-        self.state.sections.narrow_loads.close(epoch, &self.state.bookmarks);
+        if self.state.format >= NARROW_LOADS_SINCE_FORMAT {
+            self.state.sections.narrow_loads.close(epoch, &self.state.bookmarks);
+        }
         if self.state.is_replaying() != was_replaying && self.state.format >= 17 {
             self.state.times.switches.insert(epoch);
         }

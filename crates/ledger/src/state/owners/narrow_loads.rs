@@ -16,25 +16,28 @@ const LOADING: &str = "loading-";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) struct NarrowLoads {
-    /// The marks of loads that a narrow token was the last to set.
-    marks: BTreeSet<String>,
-    /// The retained epochs that closed while there were such marks, and no others.
+    /// The marks of loads that another token was the last to set. Any that an earlier format left may be a narrow one's.
+    trusted: BTreeSet<String>,
+    /// The retained epochs that closed while there were marks, and none of those.
     epochs: BTreeSet<Epoch>,
 }
 
 impl NarrowLoads {
-    /// Takes word that the bookmark of this `name` has been set, perhaps to a value and by a narrow token.
-    pub fn note(&mut self, name: String, is_narrow: bool) {
-        match is_narrow && name.starts_with(LOADING) {
-            true => self.marks.insert(name),
-            false => self.marks.remove(&name),
+    /// Takes word that the bookmark of this `name` has been set, perhaps to a value and by a token that is not narrow.
+    pub fn note(&mut self, name: String, is_trusted: bool) {
+        match is_trusted && name.starts_with(LOADING) {
+            true => self.trusted.insert(name),
+            false => self.trusted.remove(&name),
         };
     }
 
     pub fn close(&mut self, epoch: Epoch, bookmarks: &Bookmarks) {
-        let others = || bookmarks.list_where(LOADING, "", |it| !self.marks.contains(it)).next();
+        // Only a name with an input can be a narrow token's.
+        let is_trusted = |name: &str| self.trusted.contains(name) || !name.contains('@');
+        let is_narrow = bookmarks.list(LOADING, "").next().is_some()
+            && bookmarks.list_where(LOADING, "", is_trusted).next().is_none();
         // A salvage may have opened it again.
-        match !self.marks.is_empty() && others().is_none() {
+        match is_narrow {
             true => self.epochs.insert(epoch),
             false => self.epochs.remove(&epoch),
         };
