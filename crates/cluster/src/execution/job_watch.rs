@@ -11,7 +11,7 @@ use tidewater_ledger::{BuildStep, FailureKind, JobFailure};
 use tidewater_progress::Epoch;
 
 use super::recorder::Recorder;
-use crate::builds::Trial;
+use crate::builds::{Conversion, Trial};
 use crate::config::planted;
 use crate::context::{Context, Waiter};
 use crate::driver::EngineHandle;
@@ -25,6 +25,7 @@ pub(super) struct JobWatch {
     retries: Option<Epoch>,
     next_at: Duration,
     trial: Trial,
+    conversion: Conversion,
 }
 
 impl JobWatch {
@@ -33,7 +34,12 @@ impl JobWatch {
         let retries = cx.state().builds().failure.as_ref().map(|failure| failure.epoch);
         engine.catch_panics();
         retries.into_iter().for_each(|last| engine.run_singly_through(last));
-        JobWatch { retries, next_at: cx.now, trial: Trial::default() }
+        JobWatch {
+            retries,
+            next_at: cx.now,
+            trial: Trial::default(),
+            conversion: Conversion::default(),
+        }
     }
 
     /// The member has a `recorder` to show once it has started. It `is_saving` from a cut until that
@@ -57,13 +63,14 @@ impl JobWatch {
             && let Some((recorder, shadow)) = recorder.zip(cx.generation(handle.generation))
             && recorder.difference().is_none()
             && let Some(step) = self.trial.step(cx, shadow, recorder.unconfirmed())
+            && self.conversion.has_passed(cx, &handle.engine)
         {
             cx.request(Waiter::Nobody, |ledger, now| ledger.take_build_step(step, now));
         }
     }
 
     fn step(
-        &self,
+        &mut self,
         cx: &Context,
         handle: &EngineHandle,
         recorder: Option<&Recorder>,
@@ -88,7 +95,8 @@ impl JobWatch {
                 }
                 (None, None) => {
                     let has_passed = match builds.is_on_trial() {
-                        true => builds.is_fenced(recorder?.unconfirmed()),
+                        true if !builds.is_fenced(recorder?.unconfirmed()) => false,
+                        true => self.conversion.has_passed(cx, &handle.engine),
                         // Format 15 is kept until a generation has loaded the checkpoint.
                         false => recorder.is_some() && cx.state().format() < 16,
                     };
