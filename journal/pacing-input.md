@@ -76,7 +76,25 @@ estimate was just short of pacing, and a third of the nodes had estimates just b
 their pace, and the other nodes used it up, so they took nothing. The epoch that waited for them closed 15 s late. No
 simulated run had shown it as clearly, since those producers all wait for whichever is held.
 
+Both builds gave the same 126 digests. We did not check them against the seed, which takes more memory than we had.
+
 ## On 24 machines
 
 **The question.** Now that the leader alone sets the pace, do real producers still starve, and does input stop for 5 s
-where saves are far too slow? Links that are held to 160 Mbit/s make them so on few machines.
+where saves are too slow?
+
+We first held the links to 160 Mbit/s, to make saves slow. The load then never ended, since
+[congestion passed for lossy nodes](../docs/known-issues.md), and there were 39 generations.
+
+The one run that counts had no such cap, machines of 2 cores, 24 workers and four producers, with
+`--freeze-at 15 --thaw-after 60 --epochs 130 -- --shape ordinary --scale 0.4 --seed 77123`. Both took 9 core-hours. Its
+digests were not checked, and no run without pacing was made to compare.
+
+- The first epoch after the freeze took 10.7 s, and the survivors were 3 s behind by the return. Input was paced again
+  and again.
+- **Some input was taken in every 2 s,** and never under 0.12M changes a second, of the 0.8M offered. No epoch waited
+  for a starved producer.
+- Latency was usual 19 s after the return. A swap of workers 15 s later then put epochs 4 to 11 s behind until the run
+  ended, and one announcement came 6.2 s after the last. So that run misses both aims for a return.
+
+**A bare majority of 128, and the return among 250, have not been run with pacing.**

@@ -50,9 +50,6 @@ impl Proposal {
             Proposal::Withdraw(Cut { generation, epoch }, why) => {
                 format!("generation {generation} is not to save epoch {epoch}, since {why}")
             }
-            Proposal::LimitLookahead(Some(generation)) => {
-                format!("generation {generation} is to save within its backlog")
-            }
             _ => return None,
         };
         let (first, open) = (cx.state().first_epoch(), cx.state().open_epoch());
