@@ -36,4 +36,6 @@ none.
 
 **Tests.** `a_shard_that_has_shrunk_blanks_what_it_does_not_use_unless_the_format_is_too_old`,
 `long_runs_of_zeros_give_their_memory_back_and_no_element_changes`, and
-`reproductions/fixed/an_emptied_cluster_stays_nearly_full.py`. The tests with random limits blank runs of two slots.
+`reproductions/fixed/an_emptied_cluster_stays_nearly_full.py`. The tests with random limits blank runs of two slots. On
+three real nodes we also removed 574,000 links, account 0's among them, with restarts, and added 328,000 again. Every
+epoch's digest and exports, and the whole feed, matched a model.

@@ -22,8 +22,8 @@ helped.
 **A second fix** has two parts. Input leaves an eighth of the checkpoint's size free, beside the room for an increment.
 And while input waits for room, a full save is tried every 150 epochs, even with no input to trim. That starts no
 generation. In a story with five sizes of disk, a state that shrank to a tenth or less was saved in all ten runs, 6 to
-18 epochs after it expired, with a try every 20. Before, it never was. All three runs of the script passed. One of them
-had filled the disks, and its checkpoint fell from 81 MiB to 6.
+18 epochs after it expired, with a try every 20. Before, it never was. All six runs of the script passed. Three of them
+had filled the disks, and their checkpoints fell from 76 MiB or more to 6 or less.
 
 **Cost.** A state that grows by small increments is refused sooner: at 85 to 90% of the room in that story, where it
 had reached 93 to 97%. While the disks refuse input, a save that fails fills them for a moment every 150 epochs.
