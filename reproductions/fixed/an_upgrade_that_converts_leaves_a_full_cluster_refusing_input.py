@@ -169,7 +169,7 @@ with Site(NODES, *flags, program=OLD) as site:
         with lock:
             for node in site.ids():
                 site.restart(node, OLD)
-                del programs[node]
+                programs.pop(node, None)
         has_ended = goes_on()
     began, reply = time.time(), (None, "")
     while has_ended and reply[0] != 200 and time.time() - began < options.wait:
