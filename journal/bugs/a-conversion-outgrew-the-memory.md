@@ -17,6 +17,9 @@ has given every digest of a state before format 19 now waits half a second for a
 state alone, with no guess in it, would have all input refused. Nodes of 1,211 MiB were told that they could need 1,380,
 and 0.5 took the cluster back. With three quarters more memory the upgrade passed.
 
+A rolling upgrade has the same check, but no real run has reached it: on eight nodes the ceiling undid the upgrade
+first.
+
 **Cost.** Such a trial takes half a second longer. `change-job`, a restore, and `node --upgrade` of a cluster that is
 all saved have no trial. They can still leave input refused, and name the memory that it needs.
 
