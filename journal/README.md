@@ -85,6 +85,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [one-handshake](one-handshake.md) | Let the ledger decide when a connection opens, on the proof of a ping and not of a sleep, so that a resumed machine can be simulated. |
 | [one-way-to-plan](one-way-to-plan.md) | We built a single ledger command that plans any checkpoint, and have not merged it. |
 | [overlay](overlay.md) | Above 128 nodes, bundle all control traffic over one grid, and go round a relay that gives no receipt. |
+| [pacing-input](pacing-input.md) | Keep some room below the limit for each second that a save still needs, and give input that room evenly, at a pace that the leader sets. Input stops only at the limit. |
 | [path-to-a-close](path-to-a-close.md) | Linger for company, relay, and send the close along with the last batch. |
 | [pushing-large-batches](pushing-large-batches.md) | A taker sends a batch of up to 4 MiB straight to the members that will feed it. |
 | [quarantine](quarantine.md) | A log that is given up is kept with its fragments, and raises an alarm. |
@@ -136,6 +137,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [memory-over-an-hour](memory-over-an-hour.md) | Memory levelled off in both runs, and neither had a lasting refusal. |
 | [moving-a-connector-to-keys](moving-a-connector-to-keys.md) | A connector that has sent signed rows switches to keyed rows in place, and epochs say `loading` until the operator has taken a snapshot and cleared the old sums. |
 | [node-memory](node-memory.md) | Stop the allocator rounding up and hoarding, and give memory back only when it is needed. |
+| [one-formula-for-memory](one-formula-for-memory.md) | The job prices what an epoch can reach with one formula, a floor is priced when it is offered, and each batch says whether it adds, lapses, reworks or frees. |
 | [overflow-checks](overflow-checks.md) | A release checks the arithmetic of all our own crates. The cost is too small for the scorecard to show. |
 | [producer-names](producer-names.md) | Ration names that are kept for good, and let a session's name carry its age so that it can be dropped. |
 | [quick-machines](quick-machines.md) | Among hundreds of small machines, give the workers to the 72 with the shortest round trips. |
@@ -147,6 +149,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [security](security.md) | TLS between hosts by default, since it costs 1 to 4% of the CPU. |
 | [slow-clients](slow-clients.md) | When connections or buffers run out, evict a client that keeps the node waiting, but never from the older half. |
 | [slow-machines](slow-machines.md) | Move each role that an epoch waits for away from a machine that is short of CPU. |
+| [tables-that-only-grow](tables-that-only-grow.md) | Keep the sources, their bounds and stray removals for good, since later answers depend on each. |
 | [the-memory-guard](the-memory-guard.md) | At 95% of its budget a node takes no step and restores no chunk. If the process then stops shrinking, the cluster does without that node, or else halts the job. |
 | [the-scorecard-after-0.6](the-scorecard-after-0.6.md) | A change takes a sixth to a third less CPU than in 0.6, and checkpoints send a third to a half as many bytes. Latency and memory are about the same. |
 | [threads](threads.md) | Threads that pass messages on ask for short time slices. |
