@@ -132,6 +132,15 @@ So it now waits for any reply on another thread, and probes the node after 150 m
 as replies usually do. Large batches have a measure of their own, since a probe queues behind them. Against stand-ins
 for nodes, batches, questions and streams all leave within a second. A subscriber sends about five probes a second.
 
+## A second try
+
+[The ledger's part of the patch](../experiments/early-elections-in-the-ledger.patch) has been brought up to date. At
+first the story below still took 51 s, and the 42 others on guesses, detours, stragglers and readiness passed. Once
+input was paced, all 66 stories on unsaved work passed with it. So that failure seems to have been the old limit's.
+
+It is still not in the product. Nothing else was run with it, not even `outages`, and its message `OutOfTouch` must wait
+for format 20 now that 19 is released. The rest of this list is of the first try.
+
 ## What remains
 
 - **`a_slow_replay_and_a_slow_save_do_not_add_up_to_30_s_without_a_new_epoch` fails with the patch.** New input is

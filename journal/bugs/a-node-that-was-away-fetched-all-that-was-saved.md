@@ -34,8 +34,9 @@ does one that restarts again after it has stored a new chunk, as far as the old 
 
 **A check of the simulator was replaced.** It wanted a node to rebuild every fragment that a fault had deleted, and two
 seeds of 360 then failed. No node can tell such a fragment from one that it has missed. So an excused node is now let
-off, and three checks take its place:
+off, and these checks take its place:
 
 - In the tests' builds, each node asserts that no descriptor both names it and excuses it.
 - Whenever a node counts as rebuilt, the disks themselves must let every majority read every blob.
 - No more nodes are excused from a chunk than a salvage can spare.
+- Once all are back, the disk of each node that misses nothing has every fragment that it was not excused from.

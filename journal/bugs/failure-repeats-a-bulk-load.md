@@ -73,5 +73,8 @@ alerts for all the slices. It would serve only `links`, since other inputs' rows
    iteration, with the frontiers, the capabilities and the records in flight.
 3. The ledger's cut, the feeder's cursor, the digest so far and the salvage all name whole epochs.
 
+**To have `bench` and `replay` load in several epochs** was not tried. It would shift the number of every later epoch,
+and a workload's digests are checked by those numbers.
+
 Short of that, two replicas hide the failure of either, and a load in several epochs is
 [saved as it goes](failure-after-a-load-in-several-epochs.md).

@@ -8,6 +8,7 @@ With --control, the node is not paused.
 
 import json
 import random
+import re
 import signal
 import subprocess
 import sys
@@ -26,18 +27,21 @@ with Cluster(16, "--workers", 8, "--replicas", 2, environment={"TIDEWATER_MEMORY
             harness.cannot_tell("not every node became ready")
 
     await_ready()
-    seen = status()
-    away = next(it["id"] for it in seen["nodes"] if it["replica"] == 1 and it["id"] != seen["leader"])
+    for epoch in range(130):
+        cluster.put(csv((random.randrange(10**6), random.randrange(10**6), 1) for _ in range(100_000)))
+        if within(1, lambda it=epoch: status()["checkpointing"] == it) is not None:
+            break
+        cluster.finish(epoch)
+    savers, seen = re.findall(r"generation (\d+) is to save", harness.logs_in(cluster.folder)), status()
+    if not savers:
+        harness.cannot_tell("no checkpoint came due")
+    other = next(it for it in seen["generations"] if it["generation"] != int(savers[-1]))
+    away = next(it for it in other["nodes"] if it != seen["leader"])
     process = cluster.processes.pop(away)
     try:
-        for epoch in range(130):
-            cluster.put(csv((random.randrange(10**6), random.randrange(10**6), 1) for _ in range(100_000)))
-            is_due = within(1, lambda it=epoch: status()["checkpointing"] == it) is not None
-            if is_due and "--control" not in sys.argv:
-                process.send_signal(signal.SIGSTOP)
-            cluster.finish(epoch)
-            if is_due:
-                break
+        if "--control" not in sys.argv:
+            process.send_signal(signal.SIGSTOP)
+        cluster.finish(epoch)
         if within(40, lambda: (status()["checkpoint"] or {}).get("epoch") == epoch) is None:
             harness.cannot_tell(f"no checkpoint of epoch {epoch} was saved: {status()}")
         for account in range(900):

@@ -151,6 +151,26 @@ impl Audit {
         })
     }
 
+    /// Checks on the disks that a node which misses nothing lacks only what it was excused from. So a salvage needs no
+    /// more disks than promised. A node that has been added has no fragments of earlier blobs, and is left out.
+    pub fn check_whole_nodes(&self, world: &World) -> Verdict {
+        let initial = world.scenario.config.ledger.initial_nodes;
+        for &id in world.members.voters().iter().filter(|it| it.0 < initial) {
+            let (Some(node), disk) = (world.awake(id), &world.machines[id.index()].disk) else {
+                continue;
+            };
+            let is_owed = |blob| self.refers_to(blob) && !self.excused.contains(&(blob, id));
+            let mut blobs = node.ledger().state().fragments_needed().map(|it| it.0);
+            let lacked = blobs.find(|&blob| !disk.holds(blob) && is_owed(blob));
+            let is_whole =
+                node.ledger().statistics().missing_fragments == 0 && disk.damage.is_none();
+            Durability.require(lacked.is_none() || !is_whole, || {
+                format!("node {id} is whole without {lacked:?}")
+            })?;
+        }
+        Ok(())
+    }
+
     /// Checks the first announcement of an epoch against the newest ledger that any node has.
     pub fn check_bulk_load_is_saved(&self, state: &State, epoch: Epoch) -> Verdict {
         let is_newer = state.applied() > self.entries();

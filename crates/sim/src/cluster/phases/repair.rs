@@ -57,6 +57,7 @@ pub fn bring_everything_back(sim: &mut Simulation) -> Verdict {
     sim.wait_until(sim.now() + SWEPT_WITHIN, "old fragments to be deleted", |sim| {
         garbage(sim).is_disjoint(&old_garbage)
     })?;
+    sim.audit.check_whole_nodes(&sim.world)?;
     sim.check_disks()
 }
 
