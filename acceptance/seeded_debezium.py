@@ -220,7 +220,8 @@ def test_the_rounds_of_the_last_release_give_the_same_rows_and_a_snapshot_brings
         storm, debezium = Storm(database, 0), Debezium(tmp_path, topic.broker, topic.name)
         stack.callback(debezium.kill)
         storm.write_much()
-        debezium.start(database, {"signal.data.collection": f"{database.schema}.signals"})
+        settings: dict[str, object] = {"signal.data.collection": f"{database.schema}.signals"}
+        debezium.start(database, settings | {"notification.enabled.channels": "log"})
         flags = ["--brokers", topic.broker.address, "--topic", topic.name, "--to", old.addresses[0], "--clocks-agree"]
         topic.connectors.append(subprocess.Popen([os.environ["TIDEWATER_RELEASED"], "kafka", *flags, *FLAGS]))
         eventually(lambda: look(old)[1] == storm.table())
@@ -238,6 +239,12 @@ def test_the_rounds_of_the_last_release_give_the_same_rows_and_a_snapshot_brings
         result_of((new := sites(nodes=1, empty=True)).begin_restore(store))
         topic.connect(new, *FLAGS)
         eventually(lambda: rows(new) == rows(old))
+        # It goes on though nothing has counted the first snapshot. Debezium is restarted for its new settings.
+        debezium.stop()
+        debezium.start(database, settings)
+        before = look(new)[1]
+        storm.insist("insert into links values (7002, 7002, 7003); delete from links where id = 7000")
+        eventually(lambda: look(new)[1] == before - {(7000, 7001)} | {(7002, 7003)})
         storm.signal("blocking")
         storm.write_much()
         eventually(lambda: look(new)[1] == storm.table())

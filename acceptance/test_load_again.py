@@ -6,12 +6,14 @@ import random
 import subprocess
 from collections.abc import Iterator
 from contextlib import contextmanager
+from datetime import UTC, datetime
 from pathlib import Path
 from urllib.parse import urlencode
 
+import pyarrow
 import pytest
 import tidewater
-from loader import PROGRAM, Loader
+from loader import PROGRAM, Loader, as_parquet
 from test_load_once import refusing
 
 FAR = "2090-01-01T00:00:00Z"
@@ -344,3 +346,27 @@ def test_a_folder_of_many_files_is_marked_and_recorded_a_part_at_a_time(node: Lo
     node.refuse("the first 2000 files are saved, and the load is unfinished", "many", "--at", "2020-01-01T00:00:00Z")
     node.load("many")
     assert (node.rows(), count("loading-")) == ([(2 * it, 2 * it + 1, 1) for it in range(2003)], 0)
+
+
+def test_a_source_refuses_times_in_its_keys_that_are_spelt_in_another_way(node: Loader) -> None:
+    def delete(spelling: str, key: int = 1) -> str:
+        return node.write("a.csv", f"id,made,from,to,op\n{key},{spelling},,,delete\n")
+
+    made, words = [datetime(2027, 1, 5, 10, microsecond=it, tzinfo=UTC) for it in (0, 5000)], ("--key", "id,made")
+    table = pyarrow.table({"id": [1, 2], "made": made, "from": [7, 7], "to": [8, 9]})
+    node.load(node.write("a.parquet", as_parquet(table)), *words, "--source", "typed")
+    for spelling in "2027-01-05 10:00:00", "2027-01-05T10:00:00.000Z", "2027-01-05T10:00:00+00:00":
+        node.refuse("could have two keys", delete(spelling), *words, "--source", "typed")
+        rows = [{"id": 1, "made": spelling, "from": 7, "to": 8}]
+        for given in rows, pyarrow.Table.from_pylist(rows):
+            with pytest.raises(tidewater.Refused, match="from a column of times"):
+                node.client.send_keyed(given, source="typed", key=["id", "made"])
+    node.load(delete("2027-01-05T10:00:00Z"), *words, "--source", "typed")
+    assert pairs(node, "keyed_links") == [(7, 9)]
+    rows = [{"id": 2, "made": "2027-01-05T10:00:00.005Z", "from": 7, "to": 9, "op": "delete"}]
+    node.client.send_keyed(rows, source="typed", key=["id", "made"])
+    assert pairs(node, "keyed_links") == []
+
+    node.load(delete("2027-01-05 10:00:00"), *words, "--source", "text")
+    node.refuse("could have two keys", "a.parquet", *words, "--source", "text")
+    node.load("a.parquet", *words, "--source", "text", "--replace")

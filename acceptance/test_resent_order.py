@@ -6,8 +6,11 @@ from pathlib import Path
 import pytest
 import tidewater
 from backup_sites import Site, result_of
+from broker import Topic
+from cluster import eventually
+from connector import refusal
 from test_kafka_unlinks import sums
-from test_procedures import salvaged
+from test_procedures import must, run, salvaged
 
 Sites = Callable[..., Site]
 ROWS = {"links": [(0, 1, 1), (0, 2, 1)], "unlinks": [(0, 1)]}
@@ -60,3 +63,25 @@ def test_links_alone_need_no_epoch_but_then_no_unlink_can_be_placed_among_them(h
     heir.trust_order()
     resend(heir, "unlinks", is_pinned=True)
     assert linked_after_epoch_2(heir) == {2}
+
+
+def test_load_and_the_connector_name_the_command_and_then_lose_nothing(
+    sites: Sites, folder: Path, topic: Topic, tmp_path: Path
+) -> None:
+    def exported(name: str) -> list[tuple[object, ...]]:
+        epoch = client.wait_for(client.status()["open_epoch"]).epoch
+        return [tuple(it.values()) for it in client.export(name, epoch).to_pylist()]
+
+    (old := sites(nodes=1, epoch_every="200ms")).client().send(ROWS["links"])
+    old.client().wait_for(old.client().send([(1, True), (2, True)], input="flags"))
+    old.back_up(folder.as_uri())
+    result_of((new := sites(nodes=1, epoch_every="200ms", empty=True)).begin_restore(folder.as_uri()))
+    (file := tmp_path / "a.csv").write_text("from,to\n0,1\n")
+    load, client = ("load", file, "--input", "unlinks", "--to", new.addresses[0]), new.client()
+    topic.write([b"1,false"], partition=0)
+    assert "run `trust-order`" in run(*load).stderr
+    assert "run `trust-order`" in refusal(topic, new, "--input", "flags")
+    topic.connect(new.trust_order(), "--input", "flags")
+    must(*load)
+    eventually(lambda: [it[0] for it in exported("flags")] == [2])
+    assert exported("links") == [(0, 2, 1)]

@@ -22,7 +22,7 @@ the order. `test_known_bug_a_cluster_that_trusts_the_order_takes_batches_that_ar
 histories.
 
 **Cost.** After a restore or a salvage, unlinks, cleared marks and limits get `409` until they are pinned or the command
-is run. Each batch reads the node's state once more, beside the read of its id.
+is run. Each batch looks for the bookmark as its id is looked up.
 
 **Tests.** `test_pinned_batches_give_the_old_result_in_any_order_and_others_are_refused` and
 `test_links_alone_need_no_epoch_but_then_no_unlink_can_be_placed_among_them`.

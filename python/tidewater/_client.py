@@ -197,6 +197,7 @@ class Client:
         """
         rows, ignore, allow_ids = whole(rows, replace), _listed(ignore), _listed(allow_ids)
         keys = keying(self._nodes, source, key, version, replace, ignore).checked(self._nodes, rows, allow_ids)
+        keys.claim_times(self._nodes, rows, replace)
         receipt = self.send(keys.rows(rows), input=KEYED_LINKS, ignore=ignore, allow_ids=allow_ids)
         try:
             keys.remember(self._nodes)

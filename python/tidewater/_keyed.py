@@ -2,6 +2,8 @@
 
 import dataclasses
 import hashlib
+import itertools
+import re
 import secrets
 import time
 import warnings
@@ -23,6 +25,9 @@ KEYED_COLUMNS = ("source", "key", "version", "op", "from", "to", "until")
 OPTIONAL = {"op": "link", "until": ""}
 #: A version's digits are those of its era, and then so many for its row.
 ROW_DIGITS = 16
+#: How a date and a time of day begin, and how `load` spells those of a column of times in a key.
+TIME = re.compile(r"....-..-..[T ]..:")
+LOADED_TIME = re.compile(r"....-..-..T..:..:..(\.(...){0,2}(?!000)...)?Z")
 
 
 class Note:
@@ -73,6 +78,26 @@ class Keying:
         if is_table(rows):
             return self._table(rows)
         return list(self._dicts(rows))
+
+    def claim_times(self, nodes: Nodes, rows: Any, replace: bool) -> None:
+        """Fails if the keys spell times otherwise than those that `load` has taken from a column of times."""
+
+        def parts(name: str) -> Iterator[str]:
+            one = dataclasses.replace(self, key=[name], ignore=["*"])
+            return map(str, one._table(rows)["key"] if is_table(rows) else (it["key"] for it in one._dicts(rows)))
+
+        def claimed(last: str) -> str:
+            if last == "typed" and not replace:
+                raise Refused(
+                    f"the source {self.source!r} has keys from a column of times; write those like "
+                    "2026-03-01T12:00:00Z, or send the whole table with `replace`"
+                )
+            return "text"
+
+        # A column whose first cell is no time is passed over.
+        times = (it for name in self.key for it in itertools.takewhile(TIME.match, parts(name)))
+        if not all(map(LOADED_TIME.fullmatch, times)):
+            Note(nodes, "key-times", self.source).update(claimed)
 
     def checked(self, nodes: Nodes, rows: Any, allow_ids: Collection[str]) -> "Keying":
         """Has a node judge each part of the rows' keys, and then takes an era, unless a column gives the versions."""

@@ -131,13 +131,23 @@ impl Events {
         producer: &str,
         sequence: u64,
     ) -> Option<UsedId> {
+        self.used_id_beside((input, producer, sequence), |_| ()).await.0
+    }
+
+    /// The same, and what `more` reads of the state in the same trip to the node.
+    pub(crate) async fn used_id_beside<T: Default + Send + 'static>(
+        &self,
+        (input, producer, sequence): (&str, &str, u64),
+        more: fn(&tidewater_ledger::State) -> T,
+    ) -> (Option<UsedId>, T) {
         let (input, producer) = (input.to_owned(), producer.to_owned());
-        self.read(move |node| {
+        let read = self.read(move |node| {
+            let state = node.ledger().state();
             // Another build may encode the same rows differently.
-            node.serving().ok()?;
-            node.ledger().state().used_id(&input, &producer, sequence)
-        })
-        .await?
+            let used = node.serving().ok().and_then(|_| state.used_id(&input, &producer, sequence));
+            (used, more(state))
+        });
+        read.await.unwrap_or_default()
     }
 
     /// Has the control thread `read` the node, which must be quick. `None` if it stops first.

@@ -31,6 +31,7 @@ mod events;
 mod folders;
 mod key_names;
 mod key_order;
+mod key_times;
 mod keyed;
 mod lake;
 mod lane;

@@ -4,7 +4,7 @@
 //! invariant is that no row that [can lose](crate::Job::precedence) is taken unless it and all its rivals are pinned.
 
 use bytes::Bytes;
-use tidewater_cluster::ledger::{Ledger, ResentOrder};
+use tidewater_cluster::ledger::{Ledger, ResentOrder, State};
 use tidewater_progress::Epoch;
 
 use super::api::Api;
@@ -14,8 +14,13 @@ use crate::problem::{Code, Problem};
 
 const TRUST: &str = "once all has been resent, or if the senders keep the old order themselves, run `trust-order` (see docs/backups.md)";
 
+/// Whether no batch needs the check.
+pub(super) fn is_over(state: &State) -> bool {
+    ResentOrder::of(state.bookmarks()).is_none()
+}
+
 /// What this node knows of the check, unless there is none.
-pub(super) async fn state(api: &Api) -> Option<(ResentOrder, u64)> {
+async fn state(api: &Api) -> Option<(ResentOrder, u64)> {
     api.gateway.events.read(|node| ResentOrder::of(node.ledger().state().bookmarks())).await?
 }
 

@@ -36,14 +36,17 @@ impl KeyOptions {
     }
 
     /// Comes once the files have been checked, and before any of their `rows` is sent.
-    pub async fn begin(&self, client: &Client, rows: u64) -> Result<()> {
-        let Some(source) = &self.source else { return Ok(()) };
+    pub async fn begin(&self, client: &Client, columns: &Columns, rows: u64) -> Result<()> {
+        let Some((source, keying)) = self.source.as_ref().zip(columns.keying.as_ref()) else {
+            return Ok(());
+        };
         ensure!(
             rows > 0 || !self.replace,
             "nothing was sent, because the files have no rows, as after a failed export, and `--replace` would \
              remove every key; if you mean that, give one row whose `op` is `delete`"
         );
-        claim_key(client, source, &self.key, self.replace).await
+        claim_key(client, source, &self.key, self.replace).await?;
+        keying.times.claim(client, source, self.replace).await
     }
 
     /// Has these files read as the options say.

@@ -291,7 +291,7 @@ impl Load {
         let mut started = start.check().await?;
         let resumed = BTreeSet::from_iter(started.marks.iter().map(|it| it.key.clone()));
         let unfinished = started.unfinished(0).await?;
-        self.keys.begin(&client, files.iter().map(|it| it.rows).sum()).await?;
+        self.keys.begin(&client, &columns, files.iter().map(|it| it.rows).sum()).await?;
         if let Some(era) = era {
             era.take(&client).await?;
         }

@@ -22,6 +22,9 @@ pub trait EachRow {
     /// Takes the file's header, before any row.
     fn begin(&mut self, header: &Header) -> Result<()>;
 
+    /// Is told of each wanted column of times, since it gets those as text.
+    fn has_times(&mut self, _column: usize) {}
+
     /// The ignored columns whose values it must be shown.
     fn stand_ins(&mut self) -> &mut StandIns;
 
@@ -179,6 +182,11 @@ pub fn flatten(batch: &RecordBatch) -> Vec<(String, ArrayRef)> {
 /// Begins a file. A field of a struct may stand in for a missing column too. Returns the column of each stand-in's place.
 pub fn begin(schema: &SchemaRef, header: &Header, each: &mut impl EachRow) -> Result<Vec<usize>> {
     let (mut all, mut columns) = (header.clone(), Vec::from_iter(0..header.names.len()));
+    for (column, at) in header.positions.iter().enumerate() {
+        if at.is_some_and(|at| is_time(schema.field(at).data_type())) {
+            each.has_times(column);
+        }
+    }
     let empty = RecordBatch::new_empty(schema.clone());
     for at in (0..header.names.len()).filter(|&at| empty.column(at).as_struct_opt().is_some()) {
         for (name, _) in flatten(&empty.project(&[at])?) {
@@ -187,6 +195,13 @@ pub fn begin(schema: &SchemaRef, header: &Header, each: &mut impl EachRow) -> Re
         }
     }
     each.begin(&all).map(|()| columns)
+}
+
+fn is_time(kind: &DataType) -> bool {
+    match kind {
+        DataType::Dictionary(_, kind) => is_time(kind),
+        kind => matches!(kind, DataType::Timestamp(..)),
+    }
 }
 
 /// Shows a `stand_in` its values in a batch that has just its `column`, and says whether later ones still matter.

@@ -10,6 +10,7 @@ use super::defaults::StandIns;
 use super::era::Era;
 use super::events::Sampler;
 use super::folders::Folders;
+use super::key_times::KeyTimes;
 use crate::rows::{Header, Malformed, Value, Vouched, Wanted};
 
 pub const KEYED_LINKS: &str = "keyed_links";
@@ -26,6 +27,7 @@ pub struct Keying {
     /// Places among the wanted columns.
     key: Vec<usize>,
     version: Versions,
+    pub times: KeyTimes,
 }
 
 pub enum Versions {
@@ -58,7 +60,7 @@ impl Keying {
                 Era::MOST_FILES
             );
         }
-        Ok(Self { source: source.into(), key, version })
+        Ok(Self { source: source.into(), key, version, times: KeyTimes::default() })
     }
 
     pub fn source(&self) -> &str {
@@ -100,6 +102,7 @@ impl Keying {
         (next, given, vouched): (u128, [Value<'a>; 2], &Vouched),
         (key, version): &'a mut (Vec<u8>, Vec<u8>),
     ) -> Result<[Value<'a>; COLUMNS], Malformed> {
+        self.key.iter().for_each(|&it| self.times.note(value(it)));
         let key = match self.key[..] {
             [only] => value(only),
             _ => {
@@ -147,6 +150,12 @@ fn write_part(key: &mut Vec<u8>, part: Value, vouched: &Vouched) -> Result<(), S
 impl<E: EachRow> EachRow for KeyedRows<'_, E> {
     fn begin(&mut self, _: &Header) -> Result<()> {
         self.each.begin(&self.header)
+    }
+
+    fn has_times(&mut self, column: usize) {
+        if self.keying.key.contains(&column) {
+            self.keying.times.note_column_of_times();
+        }
     }
 
     fn stand_ins(&mut self) -> &mut StandIns {

@@ -135,7 +135,10 @@ fn with_quoted(
 ) -> Option<Ordering> {
     let by_value = || Number::of_cell(cell)?.compare(number?);
     let (quoted, is_untyped) = (Value::Text(text), cells == Cells::Untyped);
+    let as_truths = || Some(cell.truth()?.cmp(&quoted.truth()?));
     match cell {
+        // As text, `true` comes after 't'.
+        Value::Text(own) if orders && as_truths().is_some_and(|it| it != own.cmp(text)) => None,
         Value::Text(own) if orders && is_only_text(text) => Some(own.cmp(text)),
         Value::Text(own) if orders && !is_untyped => time(cell).is_none().then(|| own.cmp(text)),
         _ if orders => cell.compare_as_text(quoted).filter(|_| !has_type(cell)),
@@ -153,7 +156,7 @@ fn with_quoted(
             (!is_in_doubt).then(|| own.cmp(text))
         }
         _ if number.is_some() => by_value(),
-        _ if quoted.truth().is_some() => Some(cell.truth()?.cmp(&quoted.truth()?)),
+        _ if quoted.truth().is_some() => as_truths(),
         _ => cell.compare_as_text(quoted),
     }
 }

@@ -74,6 +74,7 @@ fn a_quoted_text_is_compared_by_value_or_refused_if_its_columns_type_would_matte
         ("status = '00'", text("0"), None),
         ("status = TEXT '00'", text("0"), Some(false)),
         ("status = 'true'", text("t"), None),
+        ("status > 't'", text("true"), None),
         ("status = 'F'", text("f"), Some(false)),
         ("status < 'm'", text("anna"), Some(true)),
         ("status < 'm'", text("711"), Some(true)),
