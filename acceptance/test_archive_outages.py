@@ -8,14 +8,11 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
-import urllib3
 from backup_sites import PAST_A_CHECKPOINT, Site, time_of
 from cluster import PROGRAM, eventually
 from s3_server import SECRET_KEY, S3Server
-from test_known_issues import KnownBug, check
 
 Sites = Callable[..., Site]
-known_bug = pytest.mark.xfail(strict=True, raises=KnownBug)
 
 
 class Mountable:
@@ -183,27 +180,32 @@ def test_other_nodes_finish_the_first_backup_that_a_keeper_deferred(
     sites(nodes=1, empty=True).restore(s3.url, history[0], time_of(history[0]))
 
 
-@known_bug
-def test_known_bug_a_request_for_a_backup_fails_if_only_its_node_cannot_use_the_store(
+def test_a_backup_is_made_though_the_node_that_is_asked_cannot_use_the_store(
     sites: Sites, s3: S3Server, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    (site := sites()).pass_epochs(1)
+    [announced] = (site := sites()).pass_epochs(1)
     site.kill(2)
     monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", "mistyped")
     site.start(2)
     site.ask("/readyz", node=2)
     path = f"/v1/backups/{json.loads(site.ask('/v1/backups', {'url': s3.url}, node=2))['id']}"
     eventually(lambda: site.client().get(path)["state"] != "running")
-    check(site.client().get(path)["state"], right="finished", known="failed")
+    assert site.client().get(path)["state"] == "finished"
+    monkeypatch.setenv("AWS_SECRET_ACCESS_KEY", SECRET_KEY)
+    sites(nodes=1, empty=True).restore(s3.url, announced)
 
 
-@known_bug
-def test_known_bug_an_upgrade_ends_look_ups_of_the_epochs_before_it(
+def test_an_upgrade_keeps_the_look_ups_and_feeds_of_the_epochs_before_it(
     sites: Sites, monkeypatch: pytest.MonkeyPatch
 ) -> None:
-    (site := sites(nodes=1)).pass_epochs(2)
+    (site := sites(nodes=1)).pass_epochs(3)
+    paths = ["/v1/accounts/7?epoch=0", "/v1/accounts/7?epoch=2", "/v1/rings?epoch=1", "/v1/epochs/1/changes"]
+
+    def read() -> list[list[str]]:
+        return [sorted(site.ask(it).splitlines()) for it in paths]
+
+    before = read()
     upgrade(site, monkeypatch)
+    assert json.loads(site.ask("/v1/accounts/7"))["epoch"] == 2
     site.pass_epochs(1)
-    site.ask("/v1/accounts/7?epoch=2")
-    reply = urllib3.request("GET", f"http://{site.addresses[0]}/v1/accounts/7?epoch=1")
-    check(reply.status, right=200, known=410)
+    assert read() == before and site.status()["oldest_epoch"] == 0
