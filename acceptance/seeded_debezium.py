@@ -148,10 +148,19 @@ def test_the_links_follow_a_table_through_a_storm(
             topic.disconnect()
             topic.connect(site, *FLAGS)
 
+        def add_a_column() -> None:
+            # On MySQL, Debezium dies if a blocking snapshot has a column that the changes after it still lack. So no
+            # earlier signal may be left for it to read, or to read again after a crash.
+            if not storm.is_postgres:
+                catch_up()
+                catch_up()
+                restart(debezium.stop)
+            storm.insist(f"alter table links add c{next(storm.payees)} int default 7")
+
         steps: dict[str, Callable[[], None]] = {
             "write much": storm.write_much,
             "truncate": lambda: storm.insist("truncate links"),
-            "add a column": lambda: storm.insist(f"alter table links add c{next(storm.payees)} int default 7"),
+            "add a column": add_a_column,
             "incremental snapshot": lambda: storm.signal("incremental"),
             "blocking snapshot": lambda: storm.signal("blocking"),
             "restart the connector": restart_connector,

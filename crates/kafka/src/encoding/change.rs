@@ -75,6 +75,9 @@ pub struct Reading {
     pub is_last: bool,
     /// Whether it read a PostgreSQL standby, which has no transaction id to give. A blocking snapshot does not show that.
     pub is_of_standby: bool,
+    /// Whether its place is how far a MySQL server's files went. A blocking snapshot may instead have the place at which
+    /// Debezium paused, and then names the server that wrote that.
+    pub is_at_end_of_files: bool,
 }
 
 impl Identity {
@@ -186,6 +189,9 @@ impl Change {
                     is_last,
                     is_of_standby: connector == "postgresql"
                         && matches!(source.json("txId")?, Some("null" | "0")),
+                    is_at_end_of_files: began.is_of_mysql
+                        && matches!(source.json("server_id")?, None | Some("null" | "0"))
+                        && matches!(source.json("gtid")?, None | Some("null")),
                 })
             }
             Some(stamp) => Origin::Log(stamp),

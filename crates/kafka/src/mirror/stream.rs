@@ -152,7 +152,7 @@ impl Stream {
         self.begins_with(row)
             && (row.is_of_standby
                 || self.points().any(is_ahead)
-                || began.is_of_mysql
+                || row.is_at_end_of_files
                     && (self.lanes.iter().filter_map(|it| it.0.last_in_files()).max())
                         .is_some_and(|it| it.0 <= read_at && it.1 > Position(began.place)))
     }

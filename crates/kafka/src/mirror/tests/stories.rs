@@ -315,6 +315,26 @@ fn repeats_lose_though_a_blocking_snapshot_is_repeated_among_them() {
 }
 
 #[test]
+fn repeats_lose_after_a_blocking_snapshot_of_mysql_though_it_has_the_place_of_its_pause() {
+    for has_gtids in [true, false] {
+        let at = |pos: u64, time: u64, snapshot: &str| {
+            let gtid = has_gtids.then(|| format!("uuid:{}", pos / 100));
+            json!({"server_id": 1, "gtid": gtid, "file": "bin.1", "pos": pos, "ts_ms": time, "snapshot": snapshot})
+        };
+        let changes =
+            [("t", 0, at(100, 1, "")), ("c", 1, at(300, 3, "")), ("u", 2, at(400, 4, ""))];
+        let (mut cluster, mut read_at) = (Cluster::new(), (1..).map(|it| it * 9000));
+        let mut take = |(op, to, source): &(&str, u64, Value)| {
+            cluster.take(0, 1, &event(op, *to, source, read_at.next().unwrap()));
+            (cluster.accounts(), cluster.doubts.len())
+        };
+        changes.iter().for_each(|it| _ = take(it));
+        take(&("r", 2, at(200, 50, "last")));
+        assert_eq!(changes.each_ref().map(take), [(); 3].map(|()| (vec![2], 0)));
+    }
+}
+
+#[test]
 fn repeats_lose_though_another_database_shares_their_topic() {
     let mut cluster = Cluster::new();
     cluster.hints.other_table.push("b*".into());
