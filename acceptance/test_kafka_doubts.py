@@ -5,6 +5,7 @@ import subprocess
 import time
 from pathlib import Path
 
+import kafka
 import pytest
 from backup_sites import result_of
 from broker import Topic
@@ -158,6 +159,27 @@ def test_a_snapshot_removes_no_row_until_all_that_debezium_has_counted_have_come
     topic.write([read(2, "r", 10, snapshot="first")], partition=1)
     tally.reaches(6)
     assert set(linked(site)) == {1, 2}
+
+
+def test_it_stops_if_notifications_have_expired_that_it_has_not_read(
+    sites: Sites, topic: Topic, tmp_path: Path
+) -> None:
+    def expire_notes(before: int) -> None:
+        with topic.broker.admin() as admin:
+            admin.delete_records({kafka.TopicPartition(f"{topic.name}.notes", 0): before})
+
+    tally = Tally(site := sites(nodes=1))
+    notify(topic, tmp_path / "shop.json")
+    topic.write([read(10)], partition=0)
+    topic.write([scanned(15, rows=0), scanned(16, rows=1)], ".notes")
+    expire_notes(1)
+    assert "have expired unread" in (said := refusal(topic, site)) and "--set-aside-before 0:0" in said
+    topic.connect(site, "--set-aside-before", "0:0")
+    tally.reaches(1)
+    topic.disconnect()
+    expire_notes(2)
+    topic.connect(site)
+    assert set(after_writing(topic, tally, read(20))) == {10, 20}
 
 
 def test_a_start_that_was_given_a_time_does_not_make_a_table_skip_its_snapshot(sites: Sites, topic: Topic) -> None:

@@ -141,7 +141,10 @@ def begin_as_release_0_6(node: Loader, first: str, rest: str, is_recorded: bool)
 @pytest.mark.parametrize("is_recorded", [False, True])
 def test_the_part_of_a_log_that_release_0_6_sent_is_put_in_order(node: Loader, is_recorded: bool) -> None:
     begin_as_release_0_6(node, "add,1,2,\nadd,3,4,\nadd,5,6,\nunlink,1,2,\nunlink,3,4,\nadd,3,4,\n", "", is_recorded)
-    node.load("log.csv", node.write("next.csv", "op,from,to,until\nadd,3,4,\nadd,7,8,\n"), *LOG, "--allow-overlap")
+    words = "log.csv", node.write("next.csv", "op,from,to,until\nadd,3,4,\nadd,7,8,\n"), *LOG, "--allow-overlap"
+    node.refuse("the rows of 2 unlinked pairs out of order", *words)
+    assert node.finish().loading
+    node.load(*words, "--redo-unlinks")
     assert node.rows() == [(3, 4, 2), (5, 6, 1), (7, 8, 1)]
 
 
@@ -165,8 +168,16 @@ def test_a_folders_file_that_release_0_6_loaded_is_checked_until_a_command_has_p
 @pytest.mark.parametrize("is_recorded", [False, True])
 def test_a_log_that_release_0_6_began_is_finished_and_its_unlinks_hold(node: Loader, is_recorded: bool) -> None:
     begin_as_release_0_6(node, "add,1,2,\n" + "add,3,4,\n" * 63_999, "unlink,1,2,\nadd,5,6,\n", is_recorded)
-    node.load("log.csv", *LOG)
+    node.load("log.csv", *LOG, "--redo-unlinks")
     assert node.rows() == [(3, 4, 63_999), (5, 6, 1)]
+
+
+def test_an_unlink_that_release_0_6_applied_does_not_clear_a_later_link(node: Loader) -> None:
+    begin_as_release_0_6(node, "unlink,1,2,\nadd,3,4,\nunlink,3,4,\n", "", is_recorded=True)
+    node.finish()
+    node.client.send([(1, 2, 1)])
+    node.load("log.csv", *LOG, "--redo-unlinks", "--skip-loaded")
+    assert node.rows() == [(1, 2, 1)]
 
 
 @pytest.mark.parametrize(

@@ -11,10 +11,15 @@ sender.
 **Fix.** At such a conflict it asks whether the whole batch was applied, without applying it.
 
 The batches that 0.6 had sent then still kept its faults of order. An unlink clears a pair whatever it holds. So once
-all the files are saved, each unlinked pair is sent once more, from its last unlink on, in a later epoch. That replaced
-a rule by which every resumed log went on in a later epoch.
+all the files are saved, each pair that the log both unlinks and changes can be sent once more, from its last unlink on,
+in a later epoch. That replaced a rule by which every resumed log went on in a later epoch.
+
+At first that was done unasked, for every unlinked pair. An independent test showed that it cleared a link which another
+sender had made since. Such a link and a row that has outlived its unlink leave the same sum, so the load now stops, and
+needs `--redo-unlinks` or `--skip-loaded`.
 
 **Cost.** Such a load reads its files a third time, and takes one more epoch.
 
-**Tests.** `test_the_part_of_a_log_that_release_0_6_sent_is_put_in_order` and
+**Tests.** `test_an_unlink_that_release_0_6_applied_does_not_clear_a_later_link`,
+`test_the_part_of_a_log_that_release_0_6_sent_is_put_in_order` and
 `test_a_log_that_release_0_6_began_is_finished_and_its_unlinks_hold`.

@@ -113,19 +113,7 @@ impl<'a> Feed<'a> {
         if !self.assurances.split_transactions && records.iter().any(|it| !it.is_empty()) {
             self.source.rule_out_transactions(&spans, &records).await?;
         }
-        let mut mirror =
-            before.mirror.clone().map_or_else(|| Mirror::new(self.name), Mirror::renewed);
-        let is_quiet = self.quiet.has_lasted(mirror.waiting(), &spans, self.source.polled());
-        self.notifications.catch_up(&mut self.sieve, &self.mapping).await?;
-        let mut short = Vec::new();
-        mirror.ask_whole(|it| {
-            let is_whole = self.notifications.is_whole(&it);
-            let is_given_up = is_quiet && self.quiet.is_overdue()
-                || self.sieve.may_set_aside(it.found.partition, it.found.offset);
-            short.extend((!is_whole && is_given_up).then_some((it.found, Doubt::ShortSnapshot)));
-            is_whole || is_given_up
-        });
-        let mirror = self.mapping.is_keyed.then_some(mirror);
+        let (mirror, is_quiet, doubts) = self.mirror_after(before, &spans).await?;
         let is_read = self.source.polled().iter().zip(&spans).all(|it| it.1.offsets.end >= *it.0);
         let empty_tables = self.notifications.empty_tables(is_read);
         let (rules, records) = (
@@ -141,7 +129,7 @@ impl<'a> Feed<'a> {
         );
         let sift = self.sieve.sift(rules.clone(), records.clone());
         let mut sifted = tokio::join!(sift, self.source.fetch_ahead(most)).0?;
-        sifted.doubts.extend(short);
+        sifted.doubts.extend(doubts);
         let has_records = spans.iter().any(|it| !it.offsets.is_empty());
         let mut part = Part {
             mapping: self.mapping.clone(),
@@ -161,6 +149,42 @@ impl<'a> Feed<'a> {
         part.mirror_before =
             rules.mirror.clone().filter(|_| part.has_records() || sifted.has_keyed_rows);
         Ok(Portion { part, records, rules, sifted })
+    }
+
+    /// What a round of these `spans` begins with if its rows are keyed, whether its floors have waited long enough, and
+    /// the doubts that Debezium's notifications leave.
+    async fn mirror_after(
+        &mut self,
+        before: &Part,
+        spans: &[Span],
+    ) -> Result<(Option<Mirror>, bool, Vec<(Found, Doubt)>)> {
+        if !self.mapping.is_keyed {
+            return Ok((None, false, Vec::new()));
+        }
+        let is_inherited = matches!(before.mirror, Some(Mirror::Sixth(_)));
+        let time = if is_inherited { self.source.time_of_last(before).await? } else { None };
+        let mut mirror =
+            before.mirror.clone().map_or_else(|| Mirror::new(self.name), |it| it.renewed(time));
+        let is_quiet = self.quiet.has_lasted(mirror.waiting(), spans, self.source.polled());
+        self.notifications.catch_up(&mut self.sieve, &self.mapping).await?;
+        let mut doubts = Vec::new();
+        // A topic with no record has no row for a notification to remove.
+        let known = mirror.note_notified(self.notifications.ends());
+        if let Some(partition) = self.source.polled().iter().position(|&end| end > 0)
+            && self.notifications.has_lost_any_after(&known)
+            && !is_inherited
+        {
+            let found = Found { partition, offset: spans[partition].offsets.start - 1, time: 0 };
+            doubts.push((found, Doubt::ExpiredNotifications));
+        }
+        mirror.ask_whole(|it| {
+            let is_whole = self.notifications.is_whole(&it);
+            let is_given_up = is_quiet && self.quiet.is_overdue()
+                || self.sieve.may_set_aside(it.found.partition, it.found.offset);
+            doubts.extend((!is_whole && is_given_up).then_some((it.found, Doubt::ShortSnapshot)));
+            is_whole || is_given_up
+        });
+        Ok((Some(mirror), is_quiet, doubts))
     }
 
     /// Fails where keyed rows might show an old link again, or keep a deleted one.

@@ -48,11 +48,19 @@ impl Mirror {
         Self::Current(Tables::new(name))
     }
 
-    /// For a new round, whatever the format of the last.
-    pub fn renewed(self) -> Self {
+    /// For a new round, whatever the format of the last. One of format 6 needs the `time` of the last record that it read.
+    pub fn renewed(self, time: Option<i64>) -> Self {
+        let Self::Sixth(old) = self else { return self };
+        let mut tables = Tables::from(old);
+        tables.inherit(time);
+        Self::Current(tables)
+    }
+
+    /// Notes how far Debezium's notifications have been `read`, and returns how far they had been.
+    pub fn note_notified(&mut self, read: Vec<i64>) -> Vec<i64> {
         match self {
-            Self::Sixth(old) => Self::Current(old.into()),
-            current => current,
+            Self::Current(it) => std::mem::replace(&mut it.notified, read),
+            Self::Sixth(_) => read,
         }
     }
 

@@ -17,8 +17,8 @@ const SCANNED: &str = "TABLE_SCAN_COMPLETED";
 
 #[derive(Default)]
 pub struct Notifications<'a> {
-    /// Each with the first offset that has not been read.
-    partitions: Vec<(Partition<'a>, i64)>,
+    /// Each with the first offset that has not been read, and the end of the last that had expired unread.
+    partitions: Vec<(Partition<'a>, i64, i64)>,
     /// The earliest is first.
     scans: Vec<Scan>,
 }
@@ -39,9 +39,9 @@ impl<'a> Notifications<'a> {
     pub async fn open(brokers: &'a Brokers, topics: &[String]) -> Result<Self> {
         let mut partitions = Vec::new();
         for topic in topics {
-            brokers.create(topic, &[]).await?;
+            brokers.create(topic, &[("retention.ms", "-1")]).await?;
             let count = brokers.topic(topic).await?.partitions.len();
-            partitions.extend((0..count).map(|it| (Partition::new(brokers, topic, it), 0)));
+            partitions.extend((0..count).map(|it| (Partition::new(brokers, topic, it), 0, 0)));
         }
         Ok(Self { partitions, scans: Vec::new() })
     }
@@ -62,16 +62,27 @@ impl<'a> Notifications<'a> {
         }
     }
 
+    /// How far each partition has been read.
+    pub fn ends(&self) -> Vec<i64> {
+        self.partitions.iter().map(|it| it.1).collect()
+    }
+
+    /// Whether any that lay beyond these `ends` have expired.
+    pub fn has_lost_any_after(&self, ends: &[i64]) -> bool {
+        self.partitions.iter().enumerate().any(|(at, it)| it.2 > *ends.get(at).unwrap_or(&0))
+    }
+
     /// Reads those that have come. It follows each poll of the table's topic.
     pub async fn catch_up(&mut self, sieve: &mut Sieve<'_>, mapping: &Mapping) -> Result<()> {
         self.scans.iter_mut().for_each(|it| it.is_old = true);
-        for (partition, next) in &mut self.partitions {
+        for (partition, next, expired) in &mut self.partitions {
             while let end = partition.end().await?
                 && *next != end
             {
                 let Some(mut records) = partition.fetch(*next..end.max(*next + 1)).await? else {
                     // Some have expired, or the topic was made again.
                     *next = partition.offsets().await?.start;
+                    *expired = *next;
                     continue;
                 };
                 let Some(after) = records.last().map(|it| it.offset + 1) else { break };

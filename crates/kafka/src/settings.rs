@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use regex_lite::Regex;
 use reqwest::{Url, redirect};
 use serde_json::Value;
 use tokio::time::sleep;
@@ -16,10 +17,11 @@ use crate::timings::{CHECK_SETTINGS_EVERY, FIRST_SILENCE};
 type Config = BTreeMap<String, String>;
 
 /// What Debezium Server's file calls the settings of a connector, of its converter and of its transforms.
-const OF_SERVER: [(&str, &str); 3] = [
+const OF_SERVER: [(&str, &str); 4] = [
     ("debezium.source.", ""),
     ("debezium.format.value", "value.converter"),
     ("debezium.transforms", "transforms"),
+    ("debezium.predicates", "predicates"),
 ];
 /// The transforms that copy a row, and by default put its columns' defaults in place of its nulls.
 const FILLING_IN: [&str; 9] = [
@@ -165,20 +167,22 @@ fn judge(config: &Config, is_keyed: bool) -> Result<Option<String>> {
         "d" => !is_keyed,
         _ => false,
     };
-    let keeps_nulls = get("value.converter.replace.null.with.default").as_deref() == Some("false")
-        || get("value.converter.ignore.default.for.nullables").as_deref() == Some("true");
+    let converter = get("value.converter").unwrap_or_default();
+    let keeps_nulls = !converter.contains("avro")
+        && get("value.converter.replace.null.with.default").as_deref() == Some("false")
+        || !(converter == "json" || converter.ends_with(".jsonconverter"))
+            && get("value.converter.ignore.default.for.nullables").as_deref() == Some("true");
     let has_sink = get("notification.enabled.channels")
         .is_some_and(|it| it.split(',').any(|it| it.trim() == "sink"));
     let notified_in = config.get("notification.sink.topic.name").filter(|_| has_sink && is_keyed);
-    let transforms = config.get("transforms").into_iter().flat_map(|it| it.split(','));
-    let mut of_nulls = transforms.map(str::trim).filter_map(|name| {
+    let mut of_nulls = transforms(config).filter_map(|name| {
         let class = config.get(&format!("transforms.{name}.type"))?.trim().rsplit('.').next()?;
         FILLING_IN.contains(&class).then(|| format!("transforms.{name}.replace.null.with.default"))
     });
     let filling = of_nulls.find(|it| get(it).as_deref() != Some("false")).map(|it| it + "=false");
     let wanted = if !skipped.split(',').all(is_harmless) {
         "skipped.operations=none"
-    } else if !keeps_nulls || get("value.converter").is_none() {
+    } else if !keeps_nulls || converter.is_empty() {
         "its own value.converter, with value.converter.replace.null.with.default=false, or for Avro value.converter.ignore.default.for.nullables=true"
     } else if let Some(setting) = &filling {
         setting
@@ -189,7 +193,15 @@ fn judge(config: &Config, is_keyed: bool) -> Result<Option<String>> {
             notified_in.is_some() || !is_keyed,
             "Debezium needs notification.enabled.channels=sink and a notification.sink.topic.name, since nothing else shows that a snapshot is whole, or has found the table empty"
         );
-        return Ok(notified_in.map(|it| it.trim().to_owned()));
+        let topic = notified_in.map(|it| it.trim());
+        if let Some(name) =
+            transforms(config).find(|name| topic.is_some_and(|it| reroutes(config, name, it)))
+        {
+            bail!(
+                "the transform `{name}` would send Debezium's notifications to another topic; give a notification.sink.topic.name that it does not match, or give it a TopicNameMatches predicate that leaves that out"
+            );
+        }
+        return Ok(topic.map(str::to_owned));
     };
     let repair = if is_keyed {
         "have it take a whole snapshot, which repairs the links"
@@ -197,4 +209,62 @@ fn judge(config: &Config, is_keyed: bool) -> Result<Option<String>> {
         "feed a new cluster from a new topic, if it has done harm"
     };
     bail!("Debezium needs {wanted}; set that, and {repair}")
+}
+
+/// Their names.
+fn transforms(config: &Config) -> impl Iterator<Item = &str> {
+    config.get("transforms").into_iter().flat_map(|it| it.split(',')).map(str::trim)
+}
+
+/// Whether the transform of this `name` is a router that may rename a `topic`.
+fn reroutes(config: &Config, name: &str, topic: &str) -> bool {
+    let own = |setting| config.get(&format!("transforms.{name}.{setting}")).map(|it| it.trim());
+    let matches =
+        |pattern: &str| Some(Regex::new(&format!("^(?:{pattern})$")).ok()?.is_match(topic));
+    let pattern = own("predicate").and_then(|it| config.get(&format!("predicates.{it}.pattern")));
+    let is_negated = own("negate").is_some_and(|it| it.eq_ignore_ascii_case("true"));
+    own("regex").or(own("topic.regex")).and_then(matches) == Some(true)
+        && pattern.and_then(|it| matches(it.trim())) != Some(is_negated)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn verdict(more: &str) -> String {
+        let right = "connector.class=io.debezium.A\nskipped.operations=none\nnotification.enabled.channels=sink\nnotification.sink.topic.name=a.b.notes";
+        let config = of_properties(format!("{right}\n{}", more.replace(' ', "\n")).as_bytes());
+        judge(&config.unwrap(), true).map_or_else(|it| it.to_string(), Option::unwrap)
+    }
+
+    const JSON: &str =
+        "value.converter=a.JsonConverter value.converter.replace.null.with.default=false";
+
+    #[test]
+    fn each_converter_needs_its_own_setting_for_nulls() {
+        let avro =
+            "value.converter=a.AvroConverter value.converter.ignore.default.for.nullables=true";
+        assert_eq!([JSON, avro].map(verdict), ["a.b.notes"; 2]);
+        for wrong in [JSON.replace("Json", "Avro"), avro.replace("Avro", "Json")] {
+            assert!(verdict(&wrong).contains("its own value.converter"));
+        }
+    }
+
+    #[test]
+    fn no_router_may_rename_the_topic_of_the_notifications() {
+        for (router, renames) in [
+            ("regex=.*links", false),
+            ("regex=([^.]+)[.]([^.]+)[.]([^.]+)", true),
+            ("topic.regex=(.*)", true),
+            ("regex=(.*) transforms.r.predicate=p predicates.p.pattern=shop.*", false),
+            ("regex=(.*) transforms.r.predicate=p predicates.p.pattern=a.*", true),
+            (
+                "regex=(.*) transforms.r.predicate=p predicates.p.pattern=a.* transforms.r.negate=true",
+                false,
+            ),
+        ] {
+            let said = verdict(&format!("{JSON} transforms=r transforms.r.{router}"));
+            assert_eq!(said.contains("another topic"), renames, "{router}");
+        }
+    }
 }

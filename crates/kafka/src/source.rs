@@ -153,6 +153,16 @@ impl<'a> Source<'a> {
         Ok((offsets.start..end, records))
     }
 
+    /// The latest timestamp among the last records that `round` has read, unless they have all expired.
+    pub async fn time_of_last(&self, round: &Part) -> Result<Option<i64>> {
+        let mut latest = None;
+        for (index, span) in round.spans.iter().enumerate().filter(|it| it.1.last_offset() >= 0) {
+            let partition = Partition::new(self.brokers, &self.topic, index);
+            latest = latest.max(partition.record_at(span.last_offset()).await?.map(|it| it.time));
+        }
+        Ok(latest)
+    }
+
     async fn ends(&self) -> Result<Vec<Mark>> {
         self.brokers.ends(&self.topic, self.readers.len()).await
     }

@@ -24,6 +24,13 @@ pub fn is_deleted(row: &Object, read_at: i64, reader: &RowReader) -> Result<bool
     let name = unless.unwrap_or(name);
     let json = row.json(name)?.with_context(|| format!("it has no `{name}` for --soft-deletes"))?;
     let time = columns.types.time_named(name, json).filter(|_| dialect.is_typed());
+    let may_be_base64 = json.starts_with('"')
+        && (columns.types.is_binary(name)
+            || !(columns.types.is_known || dialect.hints.no_base64) && json.ends_with("=\""));
+    ensure!(
+        !(may_be_base64 && dialect.is_typed()) || value.is_some_and(|it| it.ends_with('=')),
+        "its `{name}` is {json}, which may be a decimal or bytes in Base64 (give --soft-deletes a value in that spelling, or set decimal.handling.mode=string, or give --no-base64 if the text is the column's own)"
+    );
     let cell = time.as_ref().map_or(value_of(json), |it| Value::Text(it.as_bytes()));
     if let Some(value) = value {
         let text = row.text(name)?;
@@ -33,7 +40,7 @@ pub fn is_deleted(row: &Object, read_at: i64, reader: &RowReader) -> Result<bool
         let is_equal = is_equal(json, text.as_deref(), time.as_deref(), value).with_context(|| {
             format!("its `{name}` is {json}, and whether that is `{value}` is in doubt (give --soft-deletes the value as the topic spells it)")
         })?;
-        if !is_equal && unless.is_none() {
+        if !is_equal && unless.is_none() && !may_be_base64 {
             // The value may be misspelt.
             let vouched = dialect.hints.vouched(edition(dialect.format));
             let judged = OtherColumn::new(name, &vouched).map(|it| it.judge(cell));

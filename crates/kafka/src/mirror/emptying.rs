@@ -39,15 +39,15 @@ pub enum Emptying {
 }
 
 impl Readings {
-    /// Those of a table of format 6, which kept none. It has got past any snapshot that [is known](Self::begin).
+    /// Those of a table of format 6, which kept none. No snapshot counts until it is told [how far](Self::inherit) that read.
     pub fn inherited() -> Self {
         Self { first: Some(i64::MIN), last: None, cleared: i64::MAX }
     }
 
-    /// Takes the snapshots that are `known` as a round begins.
-    pub fn begin(&mut self, known: &[EmptyTable]) {
+    /// The last record that format 6 applied has this `time`.
+    pub fn inherit(&mut self, time: i64) {
         if self.cleared == i64::MAX {
-            self.cleared = known.last().map_or(0, |it| it.at);
+            self.cleared = time;
         }
     }
 

@@ -39,6 +39,10 @@ pub enum Doubt {
     )]
     ShortSnapshot,
     #[error(
+        "some of Debezium's notifications have expired unread, and may have told of a snapshot that found the table empty (give their topic retention.ms=-1)"
+    )]
+    ExpiredNotifications,
+    #[error(
         "this truncation reached Kafka after later changes, and the rows before it cannot be told from theirs"
     )]
     PassedTruncation,

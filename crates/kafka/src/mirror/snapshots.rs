@@ -27,7 +27,7 @@ struct Run {
     floor: Option<Position>,
     /// How many have come. Format 6 kept no count.
     #[serde(default)]
-    rows: u64,
+    rows: Option<u64>,
 }
 
 impl Snapshots {
@@ -47,7 +47,7 @@ impl Snapshots {
             has_first: false,
             hides_rows: has_passed,
             floor: None,
-            rows: 0,
+            rows: Some(0),
         };
         if let Some(forgotten) = remember(&mut self.0, run).filter(|it| it.floor.is_none()) {
             self.open(forgotten.table).for_each(|it| it.hides_rows = true);
@@ -58,7 +58,7 @@ impl Snapshots {
     pub fn floor_after(&mut self, row: Reading) -> Option<Position> {
         let own = self.0.iter_mut().find(|it| it.has(row))?;
         own.has_first |= row.is_first;
-        own.rows += 1;
+        own.rows = own.rows.map(|it| it + 1);
         if !row.is_last || own.floor.is_some() {
             return own.floor.filter(|_| row.is_last);
         }
@@ -78,10 +78,14 @@ impl Snapshots {
         floor
     }
 
-    /// How many rows have come of the snapshot that has this `floor`, unless its first run is forgotten.
+    /// How many rows have come of the snapshot that has this `floor`, if all of them were counted.
     pub fn rows_above(&self, floor: Position) -> Option<u64> {
         let runs = || self.0.iter().filter(|it| it.floor == Some(floor) && it.position >= floor);
-        runs().any(|it| it.position == floor).then(|| runs().map(|it| it.rows).sum())
+        runs().any(|it| it.position == floor).then(|| runs().map(|it| it.rows).sum())?
+    }
+
+    pub fn last_began_at(&self) -> Option<i64> {
+        self.0.last().map(|it| it.began_at)
     }
 
     /// Where the latest stands, if it may have seen a change that committed at this `time`.

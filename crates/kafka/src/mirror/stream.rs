@@ -68,6 +68,11 @@ impl Stream {
         self.top
     }
 
+    /// When its last change committed or its last snapshot began, by the database's clock.
+    pub fn last_commit(&self) -> Option<i64> {
+        self.points().map(|it| it.time).max().max(self.snapshots.last_began_at())
+    }
+
     /// No new row gets a lower version.
     pub fn horizon(&self) -> u128 {
         self.horizons[0].0.version() + u128::from(self.horizons[0].1)

@@ -28,6 +28,9 @@ pub struct Tables {
     streams: Vec<(u64, Stream)>,
     /// What a new one begins as.
     blank: Stream,
+    /// How far each partition of Debezium's notifications has been read.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub notified: Vec<i64>,
 }
 
 /// What a round says besides its changes.
@@ -48,11 +51,25 @@ impl Tables {
 
     pub fn of(source: String, is_flattened: bool, tables: Vec<Table>, blank: Stream) -> Self {
         let has_named = !tables[0].names.is_empty();
-        Self { source, is_flattened, tables, has_named, streams: Vec::new(), blank }
+        Self {
+            source,
+            is_flattened,
+            tables,
+            has_named,
+            streams: Vec::new(),
+            blank,
+            notified: Vec::new(),
+        }
     }
 
     pub fn waiting(&self) -> Vec<u128> {
         self.tables.iter().flat_map(Table::waiting).collect()
+    }
+
+    /// The last record that format 6 applied has this `time`. If that has expired, its database's clock must do.
+    pub fn inherit(&mut self, time: Option<i64>) {
+        let time = time.or(self.blank.last_commit()).unwrap_or(0);
+        self.tables.iter_mut().for_each(|it| it.readings.inherit(time));
     }
 
     pub fn ask_whole(&mut self, mut is_whole: impl FnMut(Ending) -> bool) {
@@ -69,7 +86,6 @@ impl Tables {
         let gone = Vec::from_iter(hints.gone_table.iter().flat_map(|it| TableName::hashes_of(it)));
         self.remove(&gone, &mut keyed)?;
         let due = if is_quiet { self.waiting() } else { Vec::new() };
-        self.tables.iter_mut().for_each(|it| it.readings.begin(empty_tables));
         let mut empty_tables = empty_tables.iter().peekable();
         for (found, change) in in_order(changes) {
             while let Some(it) = empty_tables.next_if(|it| it.at < change.read_at) {

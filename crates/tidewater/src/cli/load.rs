@@ -57,6 +57,9 @@ pub struct Load {
     /// Files whose rows were loaded before are only gone through again. Skip them, whatever has changed since
     #[arg(long)]
     skip_loaded: bool,
+    /// If release 0.6 began this load of `pair_changes`, send each unlinked pair again from its last unlink on
+    #[arg(long)]
+    redo_unlinks: bool,
     /// No file is a part of another that is loaded with it, or of a larger one that was loaded before
     #[arg(long)]
     new: bool,
@@ -355,8 +358,8 @@ impl Load {
             }
         }
 
-        if is_old {
-            mend(&sender, own).await?;
+        if is_old && (self.redo_unlinks || !self.skip_loaded) {
+            mend(&sender, own, self.redo_unlinks).await?;
         }
         let marks = started.marks;
         let mut last_epoch = saved.iter().map(|it| it.epoch).max().unwrap_or_default();

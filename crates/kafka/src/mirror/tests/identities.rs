@@ -40,7 +40,7 @@ fn a_table_that_is_gone_loses_its_links_though_format_6_sent_them() {
     for (to, table) in [(1, "links"), (2, "links_1")] {
         cluster.take(0, 1, &event("c", to, &of(table, to, ""), 1));
     }
-    cluster.mirror = cluster.mirror.clone().renewed();
+    cluster.mirror = cluster.mirror.clone().renewed(None);
     cluster.hints.gone_table.push("shop.pay.links".into());
     cluster.wait();
     assert_eq!(cluster.accounts(), [2]);
@@ -64,7 +64,7 @@ fn a_time_in_a_key_is_the_same_however_many_zeros_end_it() {
         for mut cluster in [Cluster::new(), Cluster::of_format_6()] {
             cluster.try_take(0, &key(read), &event("r", 1, &of("links", 1, "last"), 1)).unwrap();
             cluster.try_take(0, &key("01"), &event("c", 5, &of("links", 2, ""), 2)).unwrap();
-            cluster.mirror = cluster.mirror.clone().renewed();
+            cluster.mirror = cluster.mirror.clone().renewed(None);
             cluster.try_take(1, &key(changed), &event("u", 2, &of("links", 3, ""), 3)).unwrap();
             assert_eq!(cluster.accounts(), [2, 5]);
         }
@@ -187,6 +187,10 @@ fn a_mark_of_deletion_is_read_by_its_type_and_a_far_time_is_never_guessed() {
         ("=gone", None, json!("gone    "), Some(false)),
         ("=gone", None, json!("GONE"), None),
         ("=gone", None, json!(1), None),
+        ("!=0", None, json!("AA=="), None),
+        ("", None, json!("AA=="), None),
+        ("=AQ==", None, json!("AA=="), Some(true)),
+        ("=AQ==", None, json!("AQ=="), Some(false)),
     ] {
         assert_eq!(
             linked(&format!("valid_to{mark}"), kind, value.clone()),

@@ -6,7 +6,7 @@ use super::cluster::{Cluster, event, postgres};
 use crate::encoding::tests::change_of;
 use crate::encoding::{Does, Origin, TableName};
 use crate::mirror::stream::HORIZON_EVERY;
-use crate::mirror::{Doubt, EmptyTable};
+use crate::mirror::{Doubt, EmptyTable, Mirror};
 use crate::record::Found;
 
 fn last_of(events: &[(&str, u64, u64, Value)]) -> Vec<u64> {
@@ -437,16 +437,33 @@ fn an_empty_snapshot_removes_no_later_row_though_debeziums_clock_has_stepped_bac
 }
 
 #[test]
-fn the_rows_of_format_6_outlast_the_empty_snapshots_from_before_its_upgrade() {
+fn an_empty_snapshot_from_before_an_upgrade_counts_only_if_it_followed_the_rows_of_format_6() {
+    for time in [Some(10), None] {
+        for (at, accounts) in [(5, vec![10]), (15, vec![])] {
+            let mut cluster = Cluster::of_format_6();
+            insert_at(&mut cluster, 10);
+            cluster.mirror = cluster.mirror.clone().renewed(time);
+            cluster.empty_tables.push(empty_at("links", at, true));
+            cluster.wait();
+            assert_eq!(cluster.accounts(), accounts);
+        }
+    }
+}
+
+#[test]
+fn a_snapshot_that_format_6_began_has_no_count() {
     let mut cluster = Cluster::of_format_6();
-    insert_at(&mut cluster, 10);
-    (cluster.mirror, cluster.empty_tables) =
-        (cluster.mirror.clone().renewed(), vec![empty_at("links", 5, true)]);
-    (0..2).for_each(|_| cluster.wait());
-    assert_eq!(cluster.accounts(), [10]);
-    cluster.empty_tables.push(empty_at("links", 15, true));
-    cluster.wait();
-    assert_eq!(cluster.accounts(), [0; 0]);
+    cluster.take(0, 9, &event("c", 9, &postgres(1, 1, ""), 1));
+    cluster.take(0, 1, &event("r", 1, &postgres(5, 5, "first"), 5));
+    let stored = serde_json::to_string(&cluster.mirror).unwrap().replace(r#","rows":1"#, "");
+    cluster.mirror = serde_json::from_str::<Mirror>(&stored).unwrap().renewed(None);
+    cluster.take(0, 2, &event("r", 2, &postgres(5, 5, "last"), 5));
+    let mut counts = Vec::new();
+    cluster.mirror.ask_whole(|it| {
+        counts.push(it.rows);
+        false
+    });
+    assert_eq!(counts, [None]);
 }
 
 #[test]
@@ -471,7 +488,7 @@ fn repeats_of_what_format_6_applied_lose() {
             cluster.take(0, key, &event(op, key, &postgres(place, place.cast_signed(), ""), 1));
             assert!(!is_repeat || cluster.accounts() == [3]);
         }
-        cluster.mirror = cluster.mirror.clone().renewed();
+        cluster.mirror = cluster.mirror.clone().renewed(None);
     }
     cluster.take(0, 3, &event("u", 4, &postgres(6, 6, ""), 1));
     assert_eq!((cluster.accounts(), cluster.doubts), (vec![4], vec![]));
@@ -522,7 +539,7 @@ fn a_transaction_may_make_its_first_change_again_after_a_pause() {
 fn a_change_from_before_the_truncation_of_format_6_stays_out() {
     let mut cluster = Cluster::of_format_6();
     cluster.take(0, 0, &event("t", 0, &postgres(5, 5, ""), 5));
-    cluster.mirror = cluster.mirror.clone().renewed();
+    cluster.mirror = cluster.mirror.clone().renewed(None);
     cluster.take(1, 1, &event("c", 1, &postgres(4, 4, ""), 9000));
     cluster.take(1, 4, &event("c", 2, &postgres(6, 6, ""), 9001));
     assert_eq!(cluster.accounts(), [2]);

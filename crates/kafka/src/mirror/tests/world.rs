@@ -268,7 +268,7 @@ fn a_connector_of_format_6_goes_on_and_a_snapshot_brings_back_what_it_lost() {
     for seed in 0..200 {
         let mut world = World { is_checked: false, ..World::new(seed, Cluster::of_format_6()) };
         world.run(150, true);
-        world.cluster.mirror = world.cluster.mirror.clone().renewed();
+        world.cluster.mirror = world.cluster.mirror.clone().renewed(None);
         world.unsaved.clear();
         world.snapshot_after_gap();
         world.is_checked = true;
