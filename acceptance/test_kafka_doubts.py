@@ -161,6 +161,39 @@ def test_a_snapshot_removes_no_row_until_all_that_debezium_has_counted_have_come
     assert set(linked(site)) == {1, 2}
 
 
+def test_a_snapshot_of_the_quiet_table_repairs_what_a_passed_one_could_not(
+    sites: Sites, topic: Topic, tmp_path: Path
+) -> None:
+    tally = Tally(site := sites(nodes=1))
+    notify(topic, tmp_path / "shop.json")
+    topic.write([read(3, at=1), read(2, at=6)], partition=1)
+    topic.connect(site)
+    tally.reaches(2)
+    topic.disconnect()
+    topic.write([read(1, "r", 5, snapshot="last")], partition=0)
+    topic.connect(site, "--set-aside-before", "0:1")
+    tally.reaches(3)
+    topic.write([scanned(7, rows=1)], ".notes")
+    assert after_a_snapshot(topic, tally, read(1, "r", 7, snapshot="last")) == {1: 1}
+
+
+def test_it_stops_at_a_table_whose_snapshots_have_a_query_of_their_own(
+    sites: Sites, topic: Topic, tmp_path: Path
+) -> None:
+    def override(tables: str) -> None:
+        file.write_text(json.dumps(OF_CONNECT | {"topic.prefix": "shop", "snapshot.select.statement.overrides": tables}))
+
+    tally, file = Tally(site := sites(nodes=1)), tmp_path / "shop.json"
+    topic.assurances += [SET_UP, "--debezium-settings", str(file)]
+    topic.write([read(1)], partition=0)
+    override("public.notes")
+    topic.connect(site)
+    tally.reaches(1)
+    topic.disconnect()
+    override("public.notes, public.links")
+    assert "names `shop.public.links`" in refusal(topic, site)
+
+
 def test_it_stops_if_notifications_have_expired_that_it_has_not_read(
     sites: Sites, topic: Topic, tmp_path: Path
 ) -> None:

@@ -172,6 +172,15 @@ def test_a_log_that_release_0_6_began_is_finished_and_its_unlinks_hold(node: Loa
     assert node.rows() == [(3, 4, 63_999), (5, 6, 1)]
 
 
+def test_a_log_that_release_0_6_finished_out_of_order_is_named_and_can_be_put_in_order(node: Loader) -> None:
+    begin_as_release_0_6(node, "add,1,2,\nunlink,1,2,\nadd,3,4,\n", "", is_recorded=True)
+    node.load("--abandon")
+    node.finish()
+    node.refuse("0.6 may have applied its rows out of order", "log.csv", *LOG)
+    node.load("log.csv", *LOG, "--redo-unlinks")
+    assert (node.rows(), node.finish().loading) == ([(3, 4, 1)], False)
+
+
 def test_an_unlink_that_release_0_6_applied_does_not_clear_a_later_link(node: Loader) -> None:
     begin_as_release_0_6(node, "unlink,1,2,\nadd,3,4,\nunlink,3,4,\n", "", is_recorded=True)
     node.finish()

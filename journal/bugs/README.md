@@ -82,6 +82,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-backup-on-a-bare-mount-point-succeeded](a-backup-on-a-bare-mount-point-succeeded.md) | A backup to a bare mount point succeeded |
 | [a-backup-was-built-on-a-damaged-file](a-backup-was-built-on-a-damaged-file.md) | A backup succeeded on top of a damaged file |
 | [a-batch-without-line-breaks-is-empty](a-batch-without-line-breaks-is-empty.md) | A batch that had lost its line breaks was acknowledged with no rows |
+| [a-blocking-snapshot-of-mysql-let-repeats-win](a-blocking-snapshot-of-mysql-let-repeats-win.md) | A blocking snapshot of MySQL let repeats win |
 | [a-confirmed-action-was-not-in-the-audit-log](a-confirmed-action-was-not-in-the-audit-log.md) | An administrator's action was confirmed, and was not in the audit log |
 | [a-connector-of-several-topics-was-advised-to-move](a-connector-of-several-topics-was-advised-to-move.md) | A connector of several topics was advised `--move-to-keys` |
 | [a-conversion-ran-twice](a-conversion-ran-twice.md) | A conversion ran twice if a node came late to an upgrade |
@@ -100,6 +101,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-guard-passed-by-its-seed](a-guard-passed-by-its-seed.md) | The guard on 128 slow machines failed by 4 ms |
 | [a-job-change-kept-stale-collections](a-job-change-kept-stale-collections.md) | A job change kept collections that the old functions had made |
 | [a-kept-start-at-skipped-a-snapshot](a-kept-start-at-skipped-a-snapshot.md) | A kept `--start-at` made a table's connector skip its snapshot |
+| [a-key-with-a-time-differed-between-formats](a-key-with-a-time-differed-between-formats.md) | A key with a time was another key in CSV than in Parquet |
 | [a-keyed-folder-put-day-10-before-day-9](a-keyed-folder-put-day-10-before-day-9.md) | A keyed folder put `day=10` before `day=9` |
 | [a-keyed-load-from-another-folder-stayed-loading](a-keyed-load-from-another-folder-stayed-loading.md) | A keyed load that was repeated from another folder left its mark |
 | [a-keyed-load-ignored-its-folders](a-keyed-load-ignored-its-folders.md) | A keyed load ignored a folder named `until` |
@@ -152,6 +154,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-tight-disk-kept-text-ids-in-memory](a-tight-disk-kept-text-ids-in-memory.md) | On a tight disk, a restore kept all text ids in memory |
 | [a-transform-turned-nulls-into-defaults](a-transform-turned-nulls-into-defaults.md) | A transform turned nulls into defaults |
 | [a-trimmed-log-passed-for-damaged](a-trimmed-log-passed-for-damaged.md) | A log that had just been trimmed passed for damaged |
+| [a-truth-value-was-ordered-as-text](a-truth-value-was-ordered-as-text.md) | A truth value was ordered against a quoted one as text |
 | [a-widened-avro-key-left-deleted-links](a-widened-avro-key-left-deleted-links.md) | A key that became optional in Avro left deleted links |
 | [a-wiped-node-beside-full-disks-was-never-rebuilt](a-wiped-node-beside-full-disks-was-never-rebuilt.md) | A replaced disk on a full cluster was never rebuilt |
 | [a-wrapped-id-named-another-account-among-text-ids](a-wrapped-id-named-another-account-among-text-ids.md) | With text ids, a wrapped `BIGINT UNSIGNED` named another account |
@@ -721,6 +724,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [the-busiest-workers-shared-a-machine](the-busiest-workers-shared-a-machine.md) | A new cluster put the top and all the middles on one machine |
 | [the-console-hid-alerts](the-console-hid-alerts.md) | The console hid alerts, and opened the wrong one |
 | [the-console-hid-flags-and-causes](the-console-hid-flags-and-causes.md) | The console hid flags, and the causes of alerts |
+| [the-first-reading-of-notifications-had-gaps](the-first-reading-of-notifications-had-gaps.md) | The first reading of Debezium's notifications and settings had gaps |
 | [the-first-rule-for-repeats-had-four-faults](the-first-rule-for-repeats-had-four-faults.md) | The first rule for repeats had four faults |
 | [the-leader-drowned-in-copies-of-its-log](the-leader-drowned-in-copies-of-its-log.md) | The leader drowned in copies of its log |
 | [the-models-never-met-a-releases-sizes](the-models-never-met-a-releases-sizes.md) | The models never checked the sizes of a release |

@@ -22,8 +22,8 @@ at any snapshot that shows a standby, and goes on with `--set-aside-before`.
 **What is left.** A blocking snapshot has the stream's last `txId`, and so does not show a standby.
 `experiments/repeats-count-after-any-earlier-snapshot.patch` clears the marks at every snapshot that lies behind one.
 That also lets the repeats win after an ordinary crash, so a deleted link came back in
-`repeats_lose_though_a_blocking_snapshot_is_repeated_among_them`, and both seeded models failed. A stop there would follow
-each crash soon after a blocking snapshot.
+`repeats_lose_though_a_blocking_snapshot_is_repeated_among_them`, and both seeded models failed. A stop there would
+follow each crash soon after a blocking snapshot.
 
 **Cost.** Repeats that follow a standby's snapshot are applied,
 [in one batch](rows-went-back-after-a-blocking-snapshot.md) if they fit.

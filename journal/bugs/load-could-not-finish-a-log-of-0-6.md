@@ -16,10 +16,12 @@ in a later epoch. That replaced a rule by which every resumed log went on in a l
 
 At first that was done unasked, for every unlinked pair. An independent test showed that it cleared a link which another
 sender had made since. Such a link and a row that has outlived its unlink leave the same sum, so the load now stops, and
-needs `--redo-unlinks` or `--skip-loaded`.
+needs `--redo-unlinks` or `--skip-loaded`. A log that 0.6 finished has the same faults. A repeat of it noticed them, and
+said that nothing was missing. It now names the cause, and takes the first option too.
 
 **Cost.** Such a load reads its files a third time, and takes one more epoch.
 
-**Tests.** `test_an_unlink_that_release_0_6_applied_does_not_clear_a_later_link`,
+**Tests.** `test_a_log_that_release_0_6_finished_out_of_order_is_named_and_can_be_put_in_order`,
+`test_an_unlink_that_release_0_6_applied_does_not_clear_a_later_link`,
 `test_the_part_of_a_log_that_release_0_6_sent_is_put_in_order` and
 `test_a_log_that_release_0_6_began_is_finished_and_its_unlinks_hold`.

@@ -199,6 +199,7 @@ impl Kafka {
         };
         if let Some(settings) = &settings {
             feeds[0].notifications = Notifications::open(brokers, &settings.notified_in).await?;
+            feeds[0].filtered.clone_from(&settings.filtered);
         }
         let announcements = own("announcements").await?;
         let cluster = client.cluster().context("the cluster did not give its id")?;

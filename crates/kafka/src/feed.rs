@@ -31,6 +31,8 @@ pub struct Feed<'a> {
     sieve: Sieve<'a>,
     pub mapping: Mapping,
     pub notifications: Notifications<'a>,
+    /// The tables whose snapshots may leave rows out.
+    pub filtered: Vec<String>,
     assurances: Assurances,
     /// The connector's.
     name: &'a str,
@@ -64,6 +66,7 @@ impl<'a> Feed<'a> {
             sieve,
             mapping,
             notifications,
+            filtered: Vec::new(),
             assurances,
             name,
             recall,
@@ -188,8 +191,17 @@ impl<'a> Feed<'a> {
     }
 
     /// Fails where keyed rows might show an old link again, or keep a deleted one.
-    pub async fn refuse_unordered(&mut self, Portion { sifted, .. }: &Portion) -> Result<()> {
+    pub async fn refuse_unordered(&mut self, Portion { part, sifted, .. }: &Portion) -> Result<()> {
         let topic = self.topic();
+        if let Some(table) = self
+            .filtered
+            .iter()
+            .find(|it| part.mirror.as_ref().is_some_and(|mirror| mirror.has_table(it)))
+        {
+            bail!(
+                "Debezium's snapshot.select.statement.overrides names `{table}`, so a snapshot could remove live rows; take that table out of it, and if a snapshot has left rows out, take another"
+            );
+        }
         ensure!(
             self.assurances.never_repeats || !sifted.needs_no_repeats,
             "the events of `{topic}` have no place in a log, being flattened or of a database whose log is not known, so one that Debezium writes again would bring back an old row; remove any ExtractNewRecordState, or have Kafka Connect deliver exactly once, and give --never-repeats"

@@ -31,7 +31,7 @@ pub use self::keyed::{Doubt, Keyed};
 pub use self::table::Ending;
 pub use self::tables::Setting;
 use self::tables::Tables;
-use crate::encoding::Change;
+use crate::encoding::{Change, TableName};
 use crate::record::Found;
 
 /// What the rows of the next changes depend on. Each round holds it.
@@ -70,6 +70,11 @@ impl Mirror {
             Self::Current(it) => it.follow(changes, setting),
             Self::Sixth(it) => it.follow(changes, setting.hints.new_key.as_deref()),
         }
+    }
+
+    /// Whether it has had rows of the table that the events give this `name`.
+    pub fn has_table(&self, name: &str) -> bool {
+        matches!(self, Self::Current(it) if it.place_of(&TableName::hashes_of(name)).is_some())
     }
 
     /// No snapshot removes a row until it has been told that it `is_whole`.

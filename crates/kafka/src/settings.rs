@@ -53,6 +53,8 @@ pub struct Settings<'a> {
     is_keyed: bool,
     /// The topics of Debezium's notifications, if the rows are keyed.
     pub notified_in: Vec<String>,
+    /// The tables whose snapshots have a query of their own, if the rows are keyed.
+    pub filtered: Vec<String>,
 }
 
 /// The value of `--kafka-connect`, as the URL of that connector's settings.
@@ -79,9 +81,12 @@ impl<'a> Settings<'a> {
         let trusted = if has_tls { trusted(None)? } else { Vec::new() };
         let http =
             trusted.into_iter().fold(http, |http, it| http.add_root_certificate(it)).build()?;
-        let mut settings = Self { http, places, is_keyed, notified_in: Vec::new() };
+        let mut settings =
+            Self { http, places, is_keyed, notified_in: Vec::new(), filtered: Vec::new() };
         for (place, config) in settings.read_all().await {
-            let topic = judge(&config?, is_keyed).context(place)?;
+            let config = config?;
+            let topic = judge(&config, is_keyed).context(place)?;
+            settings.filtered.extend(filtered(&config).filter(|_| is_keyed));
             settings.notified_in.extend(topic.filter(|it| !settings.notified_in.contains(it)));
         }
         Ok(settings)
@@ -93,11 +98,15 @@ impl<'a> Settings<'a> {
             sleep(CHECK_SETTINGS_EVERY).await;
             for (place, config) in self.read_all().await {
                 match config {
-                    Ok(config) => ensure!(
-                        (judge(&config, self.is_keyed).context(place)?)
-                            .is_none_or(|it| self.notified_in.contains(&it)),
-                        "Debezium's notification.sink.topic.name has changed; start this again"
-                    ),
+                    Ok(config) => {
+                        let topic = judge(&config, self.is_keyed).context(place)?;
+                        ensure!(
+                            topic.is_none_or(|it| self.notified_in.contains(&it))
+                                && filtered(&config)
+                                    .all(|it| !self.is_keyed || self.filtered.contains(&it)),
+                            "Debezium's notification.sink.topic.name or snapshot.select.statement.overrides has changed; start this again"
+                        );
+                    }
                     Err(why) => eprintln!("warning: {why:#}"),
                 }
             }
@@ -209,6 +218,15 @@ fn judge(config: &Config, is_keyed: bool) -> Result<Option<String>> {
         "feed a new cluster from a new topic, if it has done harm"
     };
     bail!("Debezium needs {wanted}; set that, and {repair}")
+}
+
+/// The tables whose snapshots have a query of their own, as their events name them.
+fn filtered(config: &Config) -> impl Iterator<Item = String> {
+    let prefix = config.get("topic.prefix").map_or("", |it| it.trim());
+    let tables = config.get("snapshot.select.statement.overrides").into_iter();
+    tables
+        .flat_map(|it| it.split(','))
+        .map(move |it| format!("{prefix}.{}", it.trim().replace('"', "")))
 }
 
 /// Their names.

@@ -37,6 +37,8 @@ pub struct Types {
     defaults: Vec<(String, String, bool)>,
     /// The names of the fields whose bytes are written in Base64.
     binary: Vec<String>,
+    /// The names of the floats of 32 bits.
+    singles: Vec<String>,
     /// The name of each field that is an Avro union, and the place of null in that.
     unions: Vec<(String, usize)>,
     /// Whether it is the row of a Debezium event, without the event.
@@ -105,6 +107,11 @@ impl Types {
                 self.unions
                     .push((name.into(), kinds.iter().take_while(|it| *it != "null").count()));
             }
+            let kinds =
+                field["type"].as_array().map_or(std::slice::from_ref(&field["type"]), |it| it);
+            if kinds.iter().any(|it| it == "float" || it["type"] == "float") {
+                self.singles.push(name.into());
+            }
             if field["type"] == "bytes" && field["field"].is_string() {
                 self.binary.push(name.into());
             }
@@ -134,6 +141,14 @@ impl Types {
     pub fn time_named(&self, name: &str, value: &str) -> Option<String> {
         let kind = self.logical(name)?;
         Some(TIMES.iter().find(|it| it.0 == kind)?.2.time(value.parse().ok()?))
+    }
+
+    /// Whether MySQL's snapshot and its log spell this `value` differently. The first rounds a `FLOAT` to six digits, and
+    /// one of them has 1900 for the `YEAR` 0.
+    pub fn has_two_spellings(&self, name: &str, value: &str) -> bool {
+        let is_rounded = |it: f32| format!("{it:.5e}").parse() != Ok(it);
+        self.singles.iter().any(|it| it == name) && value.parse().is_ok_and(is_rounded)
+            || value == "1900" && self.logical(name).is_some_and(|it| it.ends_with(".Year"))
     }
 
     /// What Avro writes before a field's value depends on this.

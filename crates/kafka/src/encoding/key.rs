@@ -23,6 +23,9 @@ const UNWRITTEN: Unreadable = Unreadable(
 const UNLOGGED: Unreadable = Unreadable(
     "a delete whose key may be made up, as it is under REPLICA IDENTITY USING INDEX (set REPLICA IDENTITY DEFAULT, set such records aside, and take a snapshot; or give --whole-old-rows if the table has REPLICA IDENTITY FULL)",
 );
+const TWO_SPELLINGS: Unreadable = Unreadable(
+    "a row whose key has a FLOAT of over six digits or the YEAR 0, which MySQL's snapshot and its log spell differently (give the table another key, and take a snapshot)",
+);
 /// What a field's type is written as until it has had a value.
 const UNKNOWN: &str = "?";
 
@@ -122,6 +125,11 @@ impl KeyReader {
             // A single value has no name, and as a bare string no type.
             _ => Vec::new(),
         };
+        ensure!(
+            !(fields.iter().any(|it| types.has_two_spellings(it.0, it.1))
+                && row.as_ref().is_some_and(|it| it.is_from("mysql") || it.is_from("mariadb"))),
+            TWO_SPELLINGS
+        );
         let is_struct = text.starts_with("Struct{");
         let filler =
             row.map_or(Ok(None), |it| it.vouch_for(&fields, is_struct.then_some(&text)))?;
@@ -217,9 +225,7 @@ impl Row<'_, '_> {
 
     /// PostgreSQL logs only the columns of a table's replica identity, and Debezium fills in the rest, even in the key.
     fn refuse_unlogged(&self, fields: &[(&str, &str)], old: &Object) -> Result<Option<Filler>> {
-        let source = self.record.json("source")?.and_then(|it| Object::of(it).ok());
-        let is_postgres =
-            source.is_some_and(|it| it.field("connector").is_ok_and(|it| it == "postgresql"));
+        let is_postgres = self.is_from("postgresql");
         let others = old.fields().filter(|it| fields.iter().all(|key| key.0 != it.0));
         let (names, values): (Vec<_>, Vec<_>) = others.filter(|it| !self.is_filler(*it)).collect();
         if self.hints.whole_old_rows || !is_postgres || names.is_empty() {
@@ -231,6 +237,11 @@ impl Row<'_, '_> {
         let [names, values] =
             [names, values].map(|it| SipHasher13::new().hash(it.join(",").as_bytes()).h1);
         Ok(Some(Filler::Beside(names, values)))
+    }
+
+    fn is_from(&self, connector: &str) -> bool {
+        let source = self.record.json("source").ok().flatten().and_then(|it| Object::of(it).ok());
+        source.is_some_and(|it| it.field("connector").is_ok_and(|it| it == connector))
     }
 
     fn is_filler(&self, (name, json): (&str, &str)) -> bool {

@@ -120,14 +120,18 @@ impl Tables {
 
     /// Removes the rows of the table that a `snapshot` found empty, if it is one of these.
     fn empty(&mut self, snapshot: &EmptyTable, keyed: &mut Keyed) -> Result<()> {
-        let is_named = |it: &Table| it.names.last().is_some_and(|it| snapshot.names.contains(it));
-        let Some(index) = self.tables.iter().position(is_named) else { return Ok(()) };
+        let Some(index) = self.place_of(&snapshot.names) else { return Ok(()) };
         let writer = self.tables[index].writer.unwrap_or_default();
         let (table, mut out) = self.outlet(index, writer, keyed);
         if table.empty(snapshot.at, &mut out)? {
             keyed.empty_tables.push(*snapshot);
         }
         Ok(())
+    }
+
+    /// The index of the table whose latest name has one of these hashes.
+    pub fn place_of(&self, names: &[u64]) -> Option<usize> {
+        self.tables.iter().position(|it| it.names.last().is_some_and(|it| names.contains(it)))
     }
 
     /// The index of the table with this `name`.
@@ -161,8 +165,7 @@ impl Tables {
 
     /// Removes the rows of the tables that have one of these `names`.
     fn remove(&mut self, names: &[u64], keyed: &mut Keyed) -> Result<()> {
-        let is_gone = |it: &Table| it.names.last().is_some_and(|it| names.contains(it));
-        while let Some(index) = self.tables.iter().position(is_gone) {
+        while let Some(index) = self.place_of(names) {
             let writer = self.tables[index].writer.unwrap_or_default();
             let (table, mut out) = self.outlet(index, writer, keyed);
             let floor = out.stream.rise_above(Position(0));

@@ -46,7 +46,7 @@ impl KeyOptions {
              remove every key; if you mean that, give one row whose `op` is `delete`"
         );
         claim_key(client, source, &self.key, self.replace).await?;
-        keying.times.claim(client, source, self.replace).await
+        keying.times.claim(client, (KEYED_LINKS, source), self.replace).await
     }
 
     /// Has these files read as the options say.

@@ -57,7 +57,7 @@ pub struct Load {
     /// Files whose rows were loaded before are only gone through again. Skip them, whatever has changed since
     #[arg(long)]
     skip_loaded: bool,
-    /// If release 0.6 began this load of `pair_changes`, send each unlinked pair again from its last unlink on
+    /// If release 0.6 sent any of this log of `pair_changes`, send each unlinked pair again from its last unlink on
     #[arg(long)]
     redo_unlinks: bool,
     /// No file is a part of another that is loaded with it, or of a larger one that was loaded before
@@ -346,7 +346,7 @@ impl Load {
                     sender
                         .progress
                         .suspend(|| self.report(file, it.was_loaded && file.rows > 0))?;
-                    if !it.was_loaded || resumed.contains(&file.mark_key) {
+                    if !it.was_loaded || self.redo_unlinks || resumed.contains(&file.mark_key) {
                         own.push(file.clone());
                         is_old |= it.writing.is_none();
                     }
@@ -359,6 +359,12 @@ impl Load {
         }
 
         if is_old && (self.redo_unlinks || !self.skip_loaded) {
+            // Epochs must say `loading` meanwhile, also if every file was loaded already.
+            if started.marks.is_empty() {
+                let mark = Mark::new(&own[0].mark_key, &own[0].path)?;
+                mark.set(&client).await?;
+                started.marks.push(mark);
+            }
             mend(&sender, own, self.redo_unlinks).await?;
         }
         let marks = started.marks;

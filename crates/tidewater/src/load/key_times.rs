@@ -9,7 +9,6 @@ use anyhow::{Result, ensure};
 
 use super::bookmarks::overwrite;
 use super::era::bookmark_name;
-use super::keyed::KEYED_LINKS;
 use crate::client::Client;
 use crate::rows::Value;
 
@@ -37,11 +36,16 @@ impl KeyTimes {
         }
     }
 
-    /// Fails if the `source` would have both kinds, unless this load `replaces` all that it had.
-    pub async fn claim(&self, client: &Client, source: &str, replaces: bool) -> Result<()> {
+    /// Fails if this `source` of an `input` would have both kinds, unless this load `replaces` all that it had.
+    pub async fn claim(
+        &self,
+        client: &Client,
+        (input, source): (&str, &str),
+        replaces: bool,
+    ) -> Result<()> {
         let kinds = [("typed", &self.is_typed), ("text", &self.is_respelt)];
         let own = Vec::from_iter(kinds.iter().filter(|it| it.1.load(Relaxed)).map(|it| it.0));
-        let name = bookmark_name(BOOKMARK, KEYED_LINKS, source);
+        let name = bookmark_name(BOOKMARK, input, source);
         let (last, kind) = (client.bookmark(&name).await?.value, own.first().copied());
         ensure!(
             own.len() < 2 && (replaces || last.is_empty() || kind.is_none_or(|it| it == last)),

@@ -1,4 +1,4 @@
-//! Puts a log of `pair_changes` in order, if release 0.6 began its load.
+//! Puts a log of `pair_changes` in order, if release 0.6 sent any of it.
 //!
 //! That release also sent the rows that a later unlink clears, and often in the same epoch, where they win. An unlink
 //! clears a pair whatever it holds. So each pair in doubt can be sent once more, from its last unlink on. That also
@@ -18,6 +18,9 @@ use super::lane::{Lane, UNFINISHED};
 use super::pairs::{Change, Op, each_row, keep_rows};
 use super::sender::Sender;
 use crate::client::Batch;
+
+pub(super) const REDO: &str = "give the whole log with `--redo-unlinks`, which also clears what other senders have since \
+    added to its unlinked pairs, or with `--skip-loaded`, which leaves them as they are";
 
 /// The pairs that the `files` both unlink and change otherwise, each with the place of the last file that unlinks it.
 fn pairs_in_doubt(files: &[Arc<CheckedFile>], columns: &Columns) -> Result<HashMap<u128, usize>> {
@@ -47,8 +50,7 @@ pub async fn mend(sender: &Sender, files: Vec<Arc<CheckedFile>>, may_clear: bool
     ensure!(
         may_clear,
         "every row is saved, but release 0.6 began this load, and may have applied the rows of {} unlinked pairs out \
-         of order; run it again with `--redo-unlinks`, which also clears what other senders have since added to \
-         those pairs, or with `--skip-loaded`, which leaves them as they are",
+         of order; {REDO}",
         last_unlink.len()
     );
     sender.see_reached_closed().await?;

@@ -5,12 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::checked::CheckedFile;
 use super::clearing::{each_change, has_unlinks};
-use super::columns::Columns;
+use super::columns::{Columns, LOG};
+use super::mending::REDO;
 use super::pairs::{Change, Op};
 use super::record::Earlier;
 use super::sender::Saved;
@@ -126,6 +127,13 @@ pub async fn refuse_undone(
                 twins.join(" and ")
             );
         }
+        ensure!(
+            saved[effect.file].writing.is_some() || columns.input_name != LOG || !effect.clears,
+            "release 0.6 loaded {path}, and the link between `{}` and `{}` is not as that leaves it; 0.6 may have applied \
+             its rows out of order, so {REDO}",
+            crate::rows::printable(from),
+            crate::rows::printable(to)
+        );
         // A second removal may end a link that the first rightly left, so such a pair must also have changed since.
         let mut doubt = "";
         if !effect.clears {

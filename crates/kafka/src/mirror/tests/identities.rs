@@ -97,6 +97,26 @@ fn a_key_of_another_type_or_encoding_stops_the_connector() {
 }
 
 #[test]
+fn a_key_that_mysql_spells_in_two_ways_stops_the_connector_if_a_schema_shows_that() {
+    let (float, year) = (json!({"type": "float"}), json!({"name": "io.debezium.time.Year"}));
+    for (kind, value, connector, stops) in [
+        (&float, json!(123_456.79), "mysql", true),
+        (&float, json!(123_457.0), "mysql", false),
+        (&float, json!(0.1), "mysql", false),
+        (&float, json!(123_456.79), "postgresql", false),
+        (&year, json!(1900), "mysql", true),
+        (&year, json!(2000), "mysql", false),
+    ] {
+        let mut field = kind.clone();
+        field["field"] = "id".into();
+        let key = json!({"schema": {"fields": [field]}, "payload": {"id": value}}).to_string();
+        let insert = event("c", 1, &json!({"connector": connector, "lsn": 1}), 1);
+        let (change, read) = crate::encoding::tests::change_of(&key, &insert.to_string());
+        assert_eq!((change.is_none(), read.is_err()), (stops, stops), "{value}");
+    }
+}
+
+#[test]
 fn a_key_that_does_not_name_its_row_stops_the_connector() {
     let insert = |id: Value| json!({"op": "c", "after": {"id": id, "from": 0, "to": 1}, "source": of("links", 1, "")});
     let delete = |to: Value, code| {
