@@ -14,6 +14,7 @@ use super::checkpoints::{self, Checkpoints};
 use super::command::{Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk};
 use super::format_gate::has_first_build;
 use super::leaps::{LEAPS_SINCE_FORMAT, TimeStep};
+use super::reliance::RELIANCE_SINCE_FORMAT;
 use super::resizing::may_advance;
 use super::times::MOST_KEPT;
 use super::{
@@ -694,6 +695,11 @@ impl Transition<'_> {
                 self.state.open_epoch(),
             )
         });
+        if added.as_ref().is_ok_and(|&it| it > 0) && self.state.format >= RELIANCE_SINCE_FORMAT {
+            let State { sections, members, catalog, .. } = &mut *self.state;
+            sections.reliance.add(descriptor, members.membership(), catalog);
+            self.changes.chunks.push(descriptor.blob);
+        }
         let result = added.map(|added| (0..added).for_each(|_| self.refer_to(descriptor)));
         self.state.catalog.release_if_unused(descriptor.blob, self.changes);
         result
