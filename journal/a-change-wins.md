@@ -92,3 +92,8 @@ both.
 
 A storm on MySQL can stall with no fault of the connector. In one run of seed 3001, Debezium itself stopped with
 `internal schema size 6, but row size 5`, after a blocking snapshot, a new column and a crash. Read its log first.
+
+That killed five of ten storms on MySQL on a busy machine. So the storm now has Debezium catch up and save its position
+before it adds a column there. Those twenty seeds also showed
+[a bug of the connector's](bugs/a-blocking-snapshot-of-mysql-let-repeats-win.md). Of twenty fresh seeds after that, 19 passed. In
+the other Debezium died again, at a table whose schema it had lost.

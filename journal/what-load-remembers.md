@@ -37,6 +37,11 @@ Two files that share under half of their rows still pass, unless a column tells 
 days on which 500 customers came back, whose pairs count twice. The second is the ordinary daily load, so a refusal of
 any shared row would put `--new` into every script, where it would excuse the first too.
 
+`experiments/every-later-load-needs-a-word.patch` tried the rule that needs no sample: every later load of links takes
+`--new` or `--key`. It refuses those two exports. It also failed 6 other tests of 53, among them
+`test_a_days_payments_are_taken_after_a_long_history_of_the_same_pairs`, which is the ordinary daily load.
+`test_known_bug_files_that_share_a_few_of_their_rows_are_both_applied` has the two files that both histories give.
+
 ## A keyed source's era and key
 
 | Option | Outcome |

@@ -21,6 +21,10 @@ A second reader agreed, and weighed a separate word for the topic's format, whic
 every running connector of JSON. And whoever has flattened the events, and removed their schema, key and header, has
 done so to get plain rows, and would give that word.
 
+`experiments/every-json-row-needs-a-word.patch` tried it. The manual's first command then stopped at the manual's first
+record. Debezium's settings cannot help either, since such a connector is not told that Debezium writes its topic.
+`test_known_bug_a_flattened_update_with_no_schema_or_key_keeps_its_old_link` has the topic that both histories give.
+
 **Cost.** A producer of plain rows with such keys needs `--plain-rows`, and so does Debezium's outbox router.
 
 **Tests.** `a_row_with_a_tables_key_may_be_a_flattened_update_unless_rows_are_said_to_be_plain`,

@@ -21,6 +21,9 @@ A topic that has only the older change so far equals one in which that change is
 lift the first, the connector would have to pass over those changes, and read them again from their end. That was not
 built.
 
+A second reader agreed, and suggested that such epochs say `loading` until a later change has come. That was not built.
+On a table that then stays quiet, none comes.
+
 **Cost.** If a partition's last change committed within a second after a snapshot began, input waits for two seconds.
 
 An independent test of inputs found that each wait fetched more, with no bound. With rows of 100 KB the connector took
