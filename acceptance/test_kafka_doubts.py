@@ -181,7 +181,9 @@ def test_it_stops_at_a_table_whose_snapshots_have_a_query_of_their_own(
     sites: Sites, topic: Topic, tmp_path: Path
 ) -> None:
     def override(tables: str) -> None:
-        file.write_text(json.dumps(OF_CONNECT | {"topic.prefix": "shop", "snapshot.select.statement.overrides": tables}))
+        file.write_text(
+            json.dumps(OF_CONNECT | {"topic.prefix": "shop", "snapshot.select.statement.overrides": tables})
+        )
 
     tally, file = Tally(site := sites(nodes=1)), tmp_path / "shop.json"
     topic.assurances += [SET_UP, "--debezium-settings", str(file)]

@@ -95,5 +95,5 @@ A storm on MySQL can stall with no fault of the connector. In one run of seed 30
 
 That killed five of ten storms on MySQL on a busy machine. So the storm now has Debezium catch up and save its position
 before it adds a column there. Those twenty seeds also showed
-[a bug of the connector's](bugs/a-blocking-snapshot-of-mysql-let-repeats-win.md). Of twenty fresh seeds after that, 19 passed. In
-the other Debezium died again, at a table whose schema it had lost.
+[a bug of the connector's](bugs/a-blocking-snapshot-of-mysql-let-repeats-win.md). Of twenty fresh seeds after that, 19
+passed. In the other Debezium died again, at a table whose schema it had lost.

@@ -18,7 +18,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [guard-on-250-machines-depends-on-its-placement](guard-on-250-machines-depends-on-its-placement.md) | The guard on 250 machines depends on its placement |
 | [links-too-slow-for-heartbeats](links-too-slow-for-heartbeats.md) | Links that are too slow for heartbeats cause elections and generations |
 | [lossy-node-won-an-election](lossy-node-won-an-election.md) | A lossy node won an election, and the recovery was late |
-| [mysql-changes-that-the-topic-does-not-show](mysql-changes-that-the-topic-does-not-show.md) | A rolled back XA transaction, and a key with two spellings, leave links |
 | [one-link-waited-for-the-close](one-link-waited-for-the-close.md) | A flood of changes to one link waits for the close |
 | [recovery-is-late-on-a-busy-machine](recovery-is-late-on-a-busy-machine.md) | Recovery from restarts in every checkpoint is late on a busy machine |
 | [replay-is-slower-than-its-estimate](replay-is-slower-than-its-estimate.md) | Machines that are busy with packets replay for longer than is estimated |
@@ -49,6 +48,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [load-advised-a-tag-that-removed-links](load-advised-a-tag-that-removed-links.md) | `load` refused a repeat, and its advice removed links |
 | [lossy-links-cost-a-needless-election-or-generation](lossy-links-cost-a-needless-election-or-generation.md) | Lossy links cost a needless election or generation |
 | [moving-the-owner-refused-input](moving-the-owner-refused-input.md) | Moving the chain's owner cost a full save, and input waited for it |
+| [mysql-changes-that-the-topic-does-not-show](mysql-changes-that-the-topic-does-not-show.md) | A rolled back XA transaction, and a key with two spellings, leave links |
 | [node-cut-off-from-the-leader-serves-nothing](node-cut-off-from-the-leader-serves-nothing.md) | A node that was cut off from the leader alone served nothing |
 | [node-with-no-sound-detour-serves-nothing](node-with-no-sound-detour-serves-nothing.md) | A node with no sound detour to the leader serves nothing |
 | [old-connectors-went-on-without-keys-unasked](old-connectors-went-on-without-keys-unasked.md) | Old connectors went on without keys unasked |
