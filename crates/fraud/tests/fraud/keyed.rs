@@ -107,6 +107,18 @@ fn a_key_that_was_forgotten_behind_the_horizon_does_not_come_back() {
     assert_eq!(trial.keys_kept(), 10);
 }
 
+#[test]
+fn a_floor_leaves_the_deleted_keys_under_it_to_be_forgotten_a_few_at_a_time() {
+    let mut trial = Trial::new(0, Ids::Numbers, |_| Limits::default());
+    trial.epoch((0..500).map(|it| delete(&it.to_string(), 1)).collect());
+    trial.epoch(vec![keyed(3, Op::Floor), link("0", 2, (0, 1))]);
+    trial.finish();
+    assert!(trial.keys_kept() > 400);
+    (0..130).for_each(|_| trial.epoch(Vec::new()));
+    trial.finish();
+    assert_eq!(trial.keys_kept(), 0);
+}
+
 /// The model forgets no row, so it answers as if the clocks had never leapt.
 #[test]
 fn keyed_rows_that_a_leap_has_lapsed_come_back_when_the_time_is_set_back() {
@@ -179,7 +191,8 @@ fn the_job_says_exactly_how_late_the_links_were_to_last_that_outlasted_a_leap_an
             };
             let lapsed = untils.extract_if(.., |_, it| *it <= now).map(|it| it.1);
             forgotten = forgotten.max(lapsed.filter(|&it| it > THROUGH).max());
-            let said = |it| run.ask::<Option<i64>>(it, Scope::FORGOTTEN, done.epoch, &());
+            let said =
+                |it| run.ask::<Option<i64>>(it, Scope::FORGOTTEN, done.epoch, &tidewater::Epoch(0));
             assert_eq!(run.workers().filter_map(said).max(), forgotten, "seed {seed}");
             now += random.i64(1..2 * TICK);
         }
