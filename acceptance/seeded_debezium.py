@@ -148,10 +148,19 @@ def test_the_links_follow_a_table_through_a_storm(
             topic.disconnect()
             topic.connect(site, *FLAGS)
 
+        def add_a_column() -> None:
+            # On MySQL, Debezium dies if a blocking snapshot has a column that the changes after it still lack. So no
+            # earlier signal may be left for it to read, or to read again after a crash.
+            if not storm.is_postgres:
+                catch_up()
+                catch_up()
+                restart(debezium.stop)
+            storm.insist(f"alter table links add c{next(storm.payees)} int default 7")
+
         steps: dict[str, Callable[[], None]] = {
             "write much": storm.write_much,
             "truncate": lambda: storm.insist("truncate links"),
-            "add a column": lambda: storm.insist(f"alter table links add c{next(storm.payees)} int default 7"),
+            "add a column": add_a_column,
             "incremental snapshot": lambda: storm.signal("incremental"),
             "blocking snapshot": lambda: storm.signal("blocking"),
             "restart the connector": restart_connector,
@@ -220,7 +229,8 @@ def test_the_rounds_of_the_last_release_give_the_same_rows_and_a_snapshot_brings
         storm, debezium = Storm(database, 0), Debezium(tmp_path, topic.broker, topic.name)
         stack.callback(debezium.kill)
         storm.write_much()
-        debezium.start(database, {"signal.data.collection": f"{database.schema}.signals"})
+        settings: dict[str, object] = {"signal.data.collection": f"{database.schema}.signals"}
+        debezium.start(database, settings | {"notification.enabled.channels": "log"})
         flags = ["--brokers", topic.broker.address, "--topic", topic.name, "--to", old.addresses[0], "--clocks-agree"]
         topic.connectors.append(subprocess.Popen([os.environ["TIDEWATER_RELEASED"], "kafka", *flags, *FLAGS]))
         eventually(lambda: look(old)[1] == storm.table())
@@ -238,6 +248,12 @@ def test_the_rounds_of_the_last_release_give_the_same_rows_and_a_snapshot_brings
         result_of((new := sites(nodes=1, empty=True)).begin_restore(store))
         topic.connect(new, *FLAGS)
         eventually(lambda: rows(new) == rows(old))
+        # It goes on though nothing has counted the first snapshot. Debezium is restarted for its new settings.
+        debezium.stop()
+        debezium.start(database, settings)
+        before = look(new)[1]
+        storm.insist("insert into links values (7002, 7002, 7003); delete from links where id = 7000")
+        eventually(lambda: look(new)[1] == before - {(7000, 7001)} | {(7002, 7003)})
         storm.signal("blocking")
         storm.write_much()
         eventually(lambda: look(new)[1] == storm.table())

@@ -31,7 +31,7 @@ pub use self::keyed::{Doubt, Keyed};
 pub use self::table::Ending;
 pub use self::tables::Setting;
 use self::tables::Tables;
-use crate::encoding::Change;
+use crate::encoding::{Change, TableName};
 use crate::record::Found;
 
 /// What the rows of the next changes depend on. Each round holds it.
@@ -48,11 +48,19 @@ impl Mirror {
         Self::Current(Tables::new(name))
     }
 
-    /// For a new round, whatever the format of the last.
-    pub fn renewed(self) -> Self {
+    /// For a new round, whatever the format of the last. One of format 6 needs the `time` of the last record that it read.
+    pub fn renewed(self, time: Option<i64>) -> Self {
+        let Self::Sixth(old) = self else { return self };
+        let mut tables = Tables::from(old);
+        tables.inherit(time);
+        Self::Current(tables)
+    }
+
+    /// Notes how far Debezium's notifications have been `read`, and returns how far they had been.
+    pub fn note_notified(&mut self, read: Vec<i64>) -> Vec<i64> {
         match self {
-            Self::Sixth(old) => Self::Current(old.into()),
-            current => current,
+            Self::Current(it) => std::mem::replace(&mut it.notified, read),
+            Self::Sixth(_) => read,
         }
     }
 
@@ -62,6 +70,11 @@ impl Mirror {
             Self::Current(it) => it.follow(changes, setting),
             Self::Sixth(it) => it.follow(changes, setting.hints.new_key.as_deref()),
         }
+    }
+
+    /// Whether it has had rows of the table that the events give this `name`.
+    pub fn has_table(&self, name: &str) -> bool {
+        matches!(self, Self::Current(it) if it.place_of(&TableName::hashes_of(name)).is_some())
     }
 
     /// No snapshot removes a row until it has been told that it `is_whole`.
