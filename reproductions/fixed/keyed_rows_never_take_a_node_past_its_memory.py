@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Small nodes take keyed rows until they refuse more. One floor then removes them, while a node is down.
 
-Until that floor fits, keys are deleted, which must never be refused for good.
+Until that floor fits, keys are deleted, which must never be refused for good. As many as release 0.6 took need none.
 Each link has accounts of its own, which is the dearest to remove. With --long, keys have 255 bytes. With --text, ids
 are text. With --lapse, the links lapse together instead. With --at-once, no epoch closes until rows are refused.
 """
@@ -13,6 +13,8 @@ from harness import verdict
 from memory_harness import BUDGET_MIB, Small
 
 HEADER, ROWS = "source,key,version,op,from,to,until\n", 5_000
+# That release took no more, and always kept room for the floor.
+KEYS_OF_0_6 = 415_000
 WIDTH = 255 if "--long" in sys.argv else 1
 UNTIL = "2021-01-01T00:00:00Z" if "--lapse" in sys.argv else ""
 EARLIER = "?at=2020-01-01T00:00:00Z" if UNTIL else ""
@@ -22,6 +24,18 @@ def links(first: int) -> str:
     numbers = range(first, first + ROWS)
     return HEADER + "".join(f"t,{it:0{WIDTH}},1,link,{2 * it},{2 * it + 1},{UNTIL}\n" for it in numbers)
 
+
+if not sys.argv[1:]:
+    with Small() as cluster:
+        for keys in range(0, KEYS_OF_0_6, ROWS):
+            cluster.fill("keyed_links", links(keys))
+            if keys % (4 * ROWS) == 0:
+                cluster.close()
+        cluster.close()
+        if not cluster.takes("keyed_links", HEADER + "t,,2,floor,,,\n", seconds=30):
+            verdict(False, f"a floor over {KEYS_OF_0_6} keys was refused: {cluster.refusal}")
+        cluster.kill(2)
+        cluster.close()
 
 with Small(*(("--ids", "text") if "--text" in sys.argv else ())) as cluster:
     keys = 0

@@ -254,7 +254,9 @@ pub(crate) fn check_priced(
         || can_price(cx, runtime)
         || ledger_will_refuse(cx)
         || is_repeat(cx, batch)
-        || cx.may_take_any_row();
+        || cx.may_take_any_row()
+        || !cx.config.reworking_inputs.contains(&batch.input)
+            && cx.memory.has_room_for_any_impact(cx.state(), cx.fewest_holders());
     if is_safe { Ok(()) } else { Err(Failure::Unpriced(cx.node())) }
 }
 
@@ -283,9 +285,11 @@ pub(crate) fn reserve(
     let share = state.left_of(room).min(spare_disk) / AHEAD_ONE_IN;
     let share = share.min(unsaved.most_ahead(cx));
     // Its price holds only if no other such batch commits first.
-    let needs_a_turn = cx.memory.impact.reworks && !cx.may_take_any_row();
-    // Only its turn tells other nodes of a batch whose input is not declared to rework.
+    // Only its turn tells other nodes of a batch whose input is not declared to rework, and only while that epoch lasts.
+    // So such a batch is never taken ahead, where the state could outgrow its price.
     let is_declared = cx.config.reworking_inputs.contains(&batch.input);
+    let needs_a_turn = cx.memory.impact.reworks
+        && (!cx.may_take_any_row() || !is_declared && ahead.is_some_and(|it| it > 0));
     let room = match needs_a_turn {
         true if !is_declared || cx.memory.is_offer_dear(cx.fewest_holders()) => {
             room.alone(state.turns_taken())

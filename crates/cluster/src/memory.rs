@@ -91,6 +91,8 @@ const FREEING_MARGIN_PERCENT: u64 = 15;
 const DEAR_ONE_IN: u64 = 32;
 /// A row that cannot be priced is taken to make the state so many times as large. In the main job, it is nine.
 const WORST_REWORK: u64 = 12;
+/// The same, if only its [`Impact`] says that it reworks.
+const WORST_IMPACT: u64 = 4;
 /// About what the ledger takes for a batch: until a checkpoint covers it, and while its id is remembered.
 const UNSAVED_BATCH_BYTES: u64 = 500;
 const BATCH_ID_BYTES: u64 = 200;
@@ -407,20 +409,30 @@ impl Memory {
 
     /// Whether a batch that only frees memory may be taken in spite of that `shortage`.
     pub fn may_free(shortage: Shortage) -> bool {
-        shortage.needed
-            <= limit_of(shortage.budget) + shortage.budget / 100 * FREEING_MARGIN_PERCENT
+        shortage.needed <= limit_for_freeing(shortage.budget)
     }
 
     /// Whether any row fits, even one that reworks all of the state.
     pub fn has_room_for_any_rework(&self, state: &State, fewest_nodes: u32) -> bool {
+        self.empty() + self.guess(state, fewest_nodes) * WORST_REWORK
+            <= limit_of(self.smallest_budget)
+    }
+
+    /// Whether any row fits whose input is not declared to rework.
+    pub fn has_room_for_any_impact(&self, state: &State, fewest_nodes: u32) -> bool {
+        let needed = self.empty() + self.guess(state, fewest_nodes) * WORST_IMPACT;
+        needed <= limit_for_freeing(self.smallest_budget)
+    }
+
+    /// What the workers of one of the `fewest_nodes` take, by the ledger alone.
+    fn guess(&self, state: &State, fewest_nodes: u32) -> u64 {
         let unsaved = state.retained_batch_bytes() * USUAL_EXPANSION as u64 / self.workers;
         // A writer that had no workers has recorded no size.
         let saved = |it: &Checkpoint| {
             worker_memory_of(it).max(it.image_bytes() * LOW_EXPANSION / self.workers)
         };
         let worker = state.checkpoint().map_or(0, saved) + unsaved;
-        let most = self.workers.div_ceil(fewest_nodes.into()) * worker;
-        self.empty() + most * WORST_REWORK <= limit_of(self.smallest_budget)
+        self.workers.div_ceil(fewest_nodes.into()) * worker
     }
 
     pub fn status(&self, forecast: Option<Forecast>) -> MemoryStatus {
@@ -528,6 +540,10 @@ impl Forecast {
         let bits = (0..ROOM_BITS).rev().map(|bit| 1 << bit);
         bits.fold(0, |room, bit| if self.needed(room + bit) <= limit { room + bit } else { room })
     }
+}
+
+fn limit_for_freeing(budget: u64) -> u64 {
+    limit_of(budget) + budget / 100 * FREEING_MARGIN_PERCENT
 }
 
 fn reserved_for(workers: u64, reserve: Reserve) -> u64 {

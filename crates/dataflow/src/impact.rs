@@ -9,7 +9,7 @@ pub struct Impact {
     pub adds: bool,
     /// What it adds builds up the job's [standing](crate::Reserve::standing) reserve.
     pub lapses: bool,
-    /// It can need far more memory than its size suggests, so the job must price it by the state.
+    /// It can need up to three times what the state takes, so the job must price it unless that much is free.
     pub reworks: bool,
 }
 

@@ -5,6 +5,7 @@
 mod assuming;
 mod floors;
 mod histories;
+mod impacts;
 mod keyed;
 mod keyed_model;
 mod lapses;
