@@ -62,7 +62,34 @@ The forecast is above every peak, by 1.04 to 2.5 times.
 
 ## What it gains
 
-See `experiments/memory-prices/shares.py`.
+`experiments/memory-prices/shares.py` fills a lone node of 1 GiB until a batch stays refused for 25 epochs. Cells are
+the share of the budget in use then, with numeric and with text ids, in one run each on a very busy machine. Merchants
+are 50,000, with three links for each customer.
+
+| Input | Before | Now | Highest peak as all then go |
+|---|--:|--:|--:|
+| Links | 63, 63 | 63, 63 | 77 |
+| Keyed links, pairs | 29, 24 | 63, 63 | 78 |
+| Keyed links, merchants | 29, 27 | 63, 63 | 72 |
+| Sightings over a year, pairs | 44, 40 | 63, 63 | 87 |
+| Sightings over a year, merchants | 33, 29 | 62, 56 | 75 |
+| Sightings until 2102, merchants | 31, 27 | 62, 55 | |
+| Sightings of one midnight, pairs | 32, 25 | 38, 29 | 73 |
+
+The node took 1.48M keyed pairs where it had taken 0.53M. It could then be emptied with no more memory, but a floor
+fitted only after 88 to 100% of the keys had been deleted, since deleted keys keep their memory. A catch-up takes 50 to
+92 epochs, where it took under 20.
+
+On three nodes of 320 MiB, with heavy reads and a failure, eight seeded mixes of all inputs and the 39 shapes of
+`generate` peaked at 287 MiB at most. `bench --shape team --scale 0.002` loads on one node of 5.4 GiB, and 8 GiB used to
+refuse it.
+
+## One price for all rework
+
+The plan was a single price for each link in reach. We compared that with the measured peaks, and did not build it. It
+must be 1,648 bytes, for flagged pairs, which is 10 times a star's lapse and 5 times its cut. By the same sums, text
+sightings among merchants would be refused at under 40%, and a hub could be ignored only with three times today's room.
+So a link and an account have a price each.
 
 ## What is left
 
@@ -73,5 +100,8 @@ See `experiments/memory-prices/shares.py`.
 - **The census is not sent between nodes,** so spares and recovering nodes still refuse rows that rework. Nor are the
   survey and the vetting deleted. Without them, a row of `ignored` would be priced as the busiest account, and one hub
   near its limit would stop all links.
+- **Not tried:** pricing `set-time-back`, or a limit that is pinned to a later epoch; exact degrees for a hub near its
+  limit; the growth of a manual epoch; and batches that come at once under a limit. The script for a graph that arrives
+  in many epochs passed in its one run, but it varies.
 - **A first epoch of sightings** is priced at about 1.6 KB each for `team`, which peaks at 650. The rest is for the
   lapses and releases that may follow before any limit on the time is in force.
