@@ -197,6 +197,7 @@ fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
         assert!(figures.mean(&[Step::Apply]) <= Duration::from_millis(68));
         assert!(figures.worst(&[Step::Apply]) <= Duration::from_millis(130), "an epoch is held");
     }
+    assert!(median_of(&runs, |it| it.worst(&[Step::Apply])) <= Duration::from_millis(110));
     assert!(median_of(&runs, wait) <= 30, "input waits too long");
 }
 

@@ -65,9 +65,6 @@ pub(super) struct RecoveryCost {
     lost: BTreeMap<Epoch, Duration>,
     /// As of the last tick, if this node could tell.
     pub pace: Option<Pace>,
-    /// How fast chunks had moved when the checkpoint was sealed, or as soon after that as any had. A limit that
-    /// followed each swing of a save would fall below work that it had already let in.
-    bytes_per_second: Option<u64>,
 }
 
 impl RecoveryCost {
@@ -82,8 +79,6 @@ impl RecoveryCost {
     }
 
     pub fn saved_before(&mut self, first: Epoch) {
-        self.bytes_per_second =
-            self.pace.and_then(|it| it.bytes_per_second).or(self.bytes_per_second);
         self.lost = self.lost.split_off(&first);
         self.retain(|epoch| epoch >= first);
     }
@@ -109,8 +104,6 @@ impl RecoveryCost {
 
     /// Notes that the epochs before `end` are computed.
     pub fn follow(&mut self, cx: &Context, end: Epoch) {
-        self.bytes_per_second =
-            self.bytes_per_second.or(self.pace.and_then(|it| it.bytes_per_second));
         let epochs = cx.state().first_epoch()..end;
         if self.computed.0 != epochs {
             self.computed = (epochs.clone(), weight_with_input(cx, epochs));
@@ -151,7 +144,8 @@ impl RecoveryCost {
     pub fn limit(&self, cx: &Context, record: &GenerationRecord) -> Duration {
         let members = record.members.len() as u32;
         let survivors = members.min(cx.fewest_nodes());
-        let restore = restore_time(cx, record, self.bytes_per_second).min(LONGEST_RESTORE);
+        let restore = restore_time(cx, record, self.pace.and_then(|it| it.bytes_per_second))
+            .min(LONGEST_RESTORE);
         ((RESTORE_AND_REPLAY - restore) * survivors / members).max(LONGEST_UNSAVED)
     }
 }

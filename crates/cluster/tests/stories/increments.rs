@@ -256,6 +256,7 @@ fn on_a_grid_input_does_not_outrun_the_replica_that_saves() {
             world.run_for(seconds(1) / 2);
         }
     }
+    assert_eq!(world.node(0).admission(), Ok(()));
     assert!(state(&world).epochs().count() <= 6, "the other replica has not taken the chain");
     world.slow_down(slow, 1, 1);
     world.run_for(seconds(3));

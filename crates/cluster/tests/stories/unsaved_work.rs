@@ -151,11 +151,22 @@ fn faults_that_land_in_every_checkpoint_stop_making_recoveries_longer() {
     producer.expect_no_wait_of_5_s();
     let history = fail_while_saving(&mut world, &mut producer, 8);
     assert!(world.node(0).status().checkpoint.is_none(), "every checkpoint was lost");
-    assert!(history[7].0 <= MOST_ON_A_MAJORITY && history[7].0 == history[5].0, "{history:?}");
+    assert!(history[7].0 <= MOST_ON_A_MAJORITY && history[7] == history[5], "{history:?}");
 
+    // One more fails for good, so that the last recovery also has a loss to notice.
+    let epoch = Epoch(open(&world) - 1);
+    let has_replayed = |world: &World| has_announced(world, epoch) && world.has_hung_save(0);
+    assert!(producer.run(&mut world, 30, has_replayed), "the recovery is late");
+    world.kill_process(*world.members(0).last().unwrap());
     world.hang_saves(0, false);
-    assert!(producer.run(&mut world, 30, |world| world.node(0).status().checkpoint.is_some()));
-    assert_eq!(unsaved(&world), 0);
+    let epoch = Epoch(open(&world));
+    world.close(0, epoch);
+    assert!(
+        producer.run(&mut world, 30, |world| has_announced(world, epoch)),
+        "the recovery is late"
+    );
+    assert!(producer.run(&mut world, 5, |world| world.node(0).status().checkpoint.is_some()));
+    assert!(unsaved(&world) <= 4);
     producer.run(&mut world, 1, |_| false);
     assert_eq!(world.node(0).admission(), Ok(()));
 }
@@ -186,6 +197,21 @@ fn a_slow_replay_and_a_slow_save_do_not_add_up_to_30_s_without_a_new_epoch() {
     assert!(producer.most_in_a_row < 2 * 30, "refused {} times in a row", producer.most_in_a_row);
     producer.run(&mut world, 1, |_| false);
     producer.expect_no_refusal(&mut world, 20);
+}
+
+/// The replay is then near its limit, and the save after it hangs.
+#[test]
+fn after_sixteen_faults_a_slow_replay_still_ends_in_time() {
+    let (mut world, mut producer) = (with_chores(each_second), Producer::default());
+    fail_while_saving(&mut world, &mut producer, 16);
+    let (failed_at, epoch) = (world.now, Epoch(open(&world)));
+    world.close(0, epoch);
+    stall(&mut world, true);
+    world.run_for(seconds(3));
+    stall(&mut world, false);
+    producer.run(&mut world, 30, |world| has_announced(world, epoch));
+    let took = world.now - failed_at;
+    assert!(took < seconds(30), "the recovery is late: {took:?}");
 }
 
 fn with_slow_saves(config: &mut Config) {
@@ -721,6 +747,7 @@ fn steady_input_is_computed_before_its_close_however_long_a_save_takes() {
         let is_taken =
             world.submit_at_once(vec![(0, job::chore(sequence)), (0, counted)])[1].is_ok();
         world.run_for(seconds(3) / 4);
+        assert!(is_taken || unsaved(&world) / 2 >= 36, "a batch waits with under 12 s unsaved");
         let rows = if is_taken { rows } else { 0 };
         assert_eq!((arrived.swap(0, Ordering::Relaxed), open(&world)), (rows, epoch));
         most_unsaved = most_unsaved.max(epoch - world.node(0).ledger().state().first_epoch().0);

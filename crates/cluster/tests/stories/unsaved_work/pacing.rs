@@ -56,6 +56,8 @@ fn every_node_gets_its_turn_whatever_it_estimates() {
         let end = world.now + seconds(2);
         world.run_until(|world| agree(world) || !is_under(world) || world.now >= end);
         assert!(world.now < end, "one node holds input, and another takes it");
+        let is_early = world.node(world.leader(0)).status().percent_unsaved < 70;
+        assert!(!is_early || !is_under(&world) || world.node(strict).admission().is_ok());
         has_paced |= is_under(&world) && world.node(strict).admission().is_err();
         let batch = NewBatch { rows: 1, payload: encode_batch(&[0u64]), ..job::chore(sequence) };
         world.act(world.leader(0), |node, now| node.submit(batch, now));
