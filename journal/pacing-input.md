@@ -42,8 +42,9 @@ repeated faults that each undo a save, the unsaved work now creeps up to the lim
 - **A time left of ten times the time so far,** while no chunk was stored. Stories took 30 chores where 54 fit.
 - **Counting only committed input.** Each opening let a whole epoch in, and then nothing for 15 s. A node now counts its
   own batches that are being stored, eight times over.
-- **A limit that followed the speed of the save.** It fell by a third when the first chunks were timed, below the work
-  that it had let in. It now goes by the speed at the last seal.
+- **A limit that goes by the speed at the last seal.** The limit falls by up to two fifths when a slow save's first chunks are
+  timed, which can be below the work that it has let in. But the frozen limit only fell at the next seal instead, and until then it allowed more
+  than a recovery had time for. We took that back. The runs on real machines had it.
 - **Each node pacing by its own estimate.** See the real machines below.
 - **Never giving up a cut whose saver makes progress.** An owner that restores over slow links then keeps a quick
   replica from saving for as long as that takes, and `a_replica_that_is_behind_the_kept_closing_times…` fails. So it

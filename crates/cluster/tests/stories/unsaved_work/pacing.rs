@@ -26,6 +26,13 @@ fn saves_that_are_too_slow_for_the_input_never_stop_it_for_5_s() {
     }
 }
 
+/// A save of a minute shows no progress here, and a chore is a fiftieth of the limit.
+#[test]
+#[should_panic(expected = "times in a row")]
+fn known_bug_input_still_stops_if_a_save_outlasts_the_room_that_was_kept_for_it() {
+    with_saves_of(15, 75).1.expect_no_wait_of_5_s();
+}
+
 #[test]
 fn saves_that_end_in_time_delay_no_input() {
     assert_eq!(with_saves_of(2, 60).1.refused, 0);
