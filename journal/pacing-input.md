@@ -29,11 +29,14 @@ These are single runs of `sim latency`. A pair is before → after.
 
 | Run | Seeds | The longest wait of a batch, s | Cost |
 |---|---|---|---|
-| `--machines 16 --slowdown 6 --full-saves --await-saves --epochs 120` | 0 to 4 | 34, 37, 26, 23, 25 → at most 3 | The same wait in all, but from epoch 67 on, and not 87 |
-| `--machines 48 --replicas 3 --slowdown 2 --weight 256 --shape ordinary --epochs 8 --freeze --thaw 60` | 11, 12 | 29, 33 → 2.2, 4.7 | On time 55, 64 → 57, 60 s after the return |
+| `--machines 16 --slowdown 6 --full-saves --await-saves --epochs 120` | 0 to 4 | 34, 37, 26, 23, 25 → at most 3 | The same wait in all, but from epoch 65 on, and not 87 |
+| `--machines 48 --replicas 3 --slowdown 2 --weight 256 --shape ordinary --epochs 8 --freeze --thaw 60` | 11, 12 | 29, 33 → 1.9, 3.2 | On time 55, 64 → 77, 86 s after the return |
 
-A cluster that is limited by its saves can take up to a tenth less in all, since some room is unused at each seal. After
-repeated faults that each undo a save, the unsaved work now creeps up to the limit, where it used to stop at half of it.
+The second row's 77 and 86 s came with other changes to recovery, after which the returned nodes rebuild for 35 s.
+Before those, and with the limit of the last seal that is described below, pacing gave 57 and 60 s. A cluster that is
+limited by its saves can take up to a tenth less in all, since some room is unused at each seal. After repeated faults
+that each undo a save, the unsaved work now creeps up to the limit, where it used to stop at half of it. Beside a save
+that then hangs, a third of the input is taken, where most used to be.
 
 ## What failed
 
@@ -42,9 +45,10 @@ repeated faults that each undo a save, the unsaved work now creeps up to the lim
 - **A time left of ten times the time so far,** while no chunk was stored. Stories took 30 chores where 54 fit.
 - **Counting only committed input.** Each opening let a whole epoch in, and then nothing for 15 s. A node now counts its
   own batches that are being stored, eight times over.
-- **A limit that goes by the speed at the last seal.** The limit falls by up to two fifths when a slow save's first chunks are
-  timed, which can be below the work that it has let in. But the frozen limit only fell at the next seal instead, and until then it allowed more
-  than a recovery had time for. We took that back. The runs on real machines had it.
+- **A limit that goes by the speed at the last seal.** The limit falls by up to two fifths when a slow save's first
+  chunks are timed, which can be below the work that it has let in. But the frozen limit only fell at the next seal
+  instead, and until then it allowed more than a recovery had time for. We took that back. The runs on real machines had
+  it.
 - **Each node pacing by its own estimate.** See the real machines below.
 - **Never giving up a cut whose saver makes progress.** An owner that restores over slow links then keeps a quick
   replica from saving for as long as that takes, and `a_replica_that_is_behind_the_kept_closing_times…` fails. So it
@@ -53,6 +57,21 @@ repeated faults that each undo a save, the unsaved work now creeps up to the lim
   moment.
 - **Delegates among 16 nodes,** to spare the member that is short of CPU. The wait in all fell from 37 to 33 s, and the
   median epoch rose by up to 7 ms. We left them off.
+
+## What is left
+
+- **Input that fills the limit within seconds still stops.** An independent test sent to three real nodes on links of 8
+  Mbit/s. The unsaved work rose by a tenth of the limit each second, and input stopped for 10 to 16 s at a time, against
+  5 to 12 s without pacing. As many rows were taken. Pacing begins too late for that, and lapses from a seal until the
+  next cut has closed. We made no attempt on either.
+- **The estimate of a replay is as hopeful as it was,** and there are still several. We did not take it from real
+  replays. An attempt is in [its entry](bugs/replay-is-slower-than-its-estimate.md).
+- **Fewer replicas after a loss** were not tried. With today's four, 128 simulated machines that lost 16 stalled for 4.9
+  s, and had caught up 12.9 s later
+  (`--replicas 4 --epochs 4 --weight 512 --slowdown 2 --freeze --frozen 16 --spare-leader --catch-up --seed 21`).
+- We made no new attempt on [tiny costly epochs](bugs/tiny-costly-epochs-outrun-the-limit.md),
+  [a stranded load](bugs/stranded-load-makes-a-recovery-late.md), a replica that is slower than its input, or the three
+  nodes that once refused input for two minutes.
 
 ## On 64 machines
 

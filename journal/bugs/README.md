@@ -43,6 +43,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [history-filled-the-disks](history-filled-the-disks.md) | History filled the disks, and input stayed refused after it had expired |
 | [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
 | [hung-readers-hold-up-look-ups](hung-readers-hold-up-look-ups.md) | One node's hung reading threads hold up every look-up |
+| [input-stopped-for-a-whole-save](input-stopped-for-a-whole-save.md) | Input stopped for the whole of a slow save |
 | [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
 | [kafka-counts-flattened-events-as-inserts](kafka-counts-flattened-events-as-inserts.md) | Flattened Debezium events counted as inserts |
 | [load-advised-a-tag-that-removed-links](load-advised-a-tag-that-removed-links.md) | `load` refused a repeat, and its advice removed links |
@@ -323,7 +324,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [ignoring-a-busy-account-took-quadratic-time](ignoring-a-busy-account-took-quadratic-time.md) | Ignoring a busy account took quadratic time |
 | [ignoring-all-columns-dropped-op-and-until](ignoring-all-columns-dropped-op-and-until.md) | `--ignore '*'` turned keyed deletes into links |
 | [incremental-snapshot-doubled-rows](incremental-snapshot-doubled-rows.md) | An incremental snapshot doubled every row |
-| [input-stopped-for-a-whole-save](input-stopped-for-a-whole-save.md) | Input stopped for the whole of a slow save |
 | [input-waits-for-a-replay-and-then-a-save](input-waits-for-a-replay-and-then-a-save.md) | Input waits for a replay and then for a save |
 | [input-was-taken-for-a-layout-that-did-not-run-yet](input-was-taken-for-a-layout-that-did-not-run-yet.md) | After `set-replicas` or `add-node`, input was taken for a layout that did not run yet |
 | [interrupted-grow-could-not-be-run-again](interrupted-grow-could-not-be-run-again.md) | An interrupted `grow` could not be run again |

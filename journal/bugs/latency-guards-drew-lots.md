@@ -36,12 +36,13 @@ have to meet its old bounds again, which is left to do.
 
 **Why the long save's wait had two values.** The seed decides who leads. If the leader is in the replica that saves, it
 is 129% busy and not 111%, and its share ends each save 10 s late. The wait is what two saves take beyond 88 epochs, so
-that turned 25 s into 37 or more. A full save that is pressing now goes to a replica without the leader. Eight seeds
-then gave 23 to 32 s. Doing so for every full save gave 25 to 26 s, but made the median epoch 15 ms slower.
+that turned 25 s into 37 or more. A full save that is pressing now goes to a replica without the leader. Seeds 0 to 4
+now give 32, 38, 26, 26 and 25 s, so the first save, which is not pressing, still tells. Doing so for every full save
+gave 25 to 26 s, but made the median epoch 15 ms slower.
 
-Since [input is paced](../pacing-input.md), that guard has other bounds. No seed may wait for over 38 s in all, where it
-was 43, and no batch for over 5 s. Input may wait from epoch 61 on, where it was 87, since pacing must begin before the
+Since [input is paced](../pacing-input.md), that guard has other bounds. No batch may wait for over 5 s, and the bounds
+on the wait in all are unchanged. Input may wait from epoch 61 on, where it was 87, since pacing must begin before the
 limit. The worst time to apply was the most of 120 noisy figures, and its bounds of 100 and 110 ms lay within their
-spread. It may now be 130 ms, and the mean, which had no bound, may be 68.
+spread. They are now 110 and 130 ms, and the mean, which had no bound, may be 68.
 
 **Tests.** `crates/sim/tests/latency.rs`.

@@ -38,4 +38,10 @@ six and seven times as slow take 42.7 and 48.9 s, with 62 epochs unsaved. Both t
 **Since [all survivors share a long recovery](a-long-recovery-left-survivors-idle.md),** machines six times as slow take
 27.6 s with a minute unsaved, and 30.9 s with 80 epochs. The test below has the latter.
 
+Those 80 epochs now take 29.5 s. Machines seven and eight times as slow take 33.1 and 32.1 s, and the test has those.
+
+**With [paced input](../pacing-input.md),** `experiments/a-margin-on-the-estimate.patch` counts the work 1.3 times. No
+batch then waits for over 2 s, but input waits from epoch 50 on and for 74 s in all, against 32 s. That fails the guard
+above, and real machines would need a factor of two.
+
 **Test.** `known_bug_machines_that_are_busy_with_packets_replay_for_longer_than_is_estimated`

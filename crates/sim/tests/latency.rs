@@ -191,7 +191,7 @@ fn no_epoch_is_held_back_late_in_a_full_save_of_over_a_minute() {
     let wait = |it: &Figures| it.waits.values().sum::<Duration>().as_secs();
     for figures in &runs {
         assert!(figures.waits.keys().all(|it| it.0 > 60), "input waits too soon");
-        assert!(wait(figures) <= 38, "input waits too long");
+        assert!(wait(figures) <= 43, "input waits too long");
         assert!(figures.longest_wait <= Duration::from_secs(5), "input stops");
         assert!(figures.saves >= 2 && (60..=85).contains(&figures.checkpoint_age()));
         assert!(figures.mean(&[Step::Apply]) <= Duration::from_millis(68));
@@ -247,7 +247,11 @@ fn a_minority_that_returns_under_load_holds_up_no_epoch() {
 #[test]
 #[should_panic(expected = "the recovery is late")]
 fn known_bug_machines_that_are_busy_with_packets_replay_for_longer_than_is_estimated() {
-    recover_with_unsaved(80, 6);
+    // A fault just after a seal would show nothing, so there are two moments.
+    for flags in ["--slowdown 7 --epochs 66", "--slowdown 8 --epochs 55"] {
+        let flags = format!("--machines 16 --full-saves --await-saves --freeze {flags}");
+        run_seeds(&flags, 1).iter().for_each(assert_recovered);
+    }
 }
 
 #[test]

@@ -248,15 +248,13 @@ fn on_a_grid_input_does_not_outrun_the_replica_that_saves() {
     let (slow, serving) = (follower(&world, true), follower(&world, false));
     world.slow_down(slow, u64::MAX, 1);
     for _ in 0..12 {
-        if world.node(0).admission().is_ok() {
-            world.slow_down(serving, u64::MAX, 1);
-            world.send_epoch(0);
-            world.run_for(seconds(1) / 2);
-            world.slow_down(serving, 1, 1);
-            world.run_for(seconds(1) / 2);
-        }
+        assert_eq!(world.node(0).admission(), Ok(()));
+        world.slow_down(serving, u64::MAX, 1);
+        world.send_epoch(0);
+        world.run_for(seconds(1) / 2);
+        world.slow_down(serving, 1, 1);
+        world.run_for(seconds(1) / 2);
     }
-    assert_eq!(world.node(0).admission(), Ok(()));
     assert!(state(&world).epochs().count() <= 6, "the other replica has not taken the chain");
     world.slow_down(slow, 1, 1);
     world.run_for(seconds(3));

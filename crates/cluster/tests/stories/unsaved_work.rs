@@ -357,11 +357,13 @@ fn a_cluster_that_is_merely_behind_takes_input_up_to_the_limit() {
         assert!(world.now < before + seconds(5), "input waited for {:?}", world.now - before);
     }
     assert_eq!(unsaved(&world), 45);
-    while world.node(0).admission().is_ok() {
-        assert!(unsaved(&world) <= MOST_UNSAVED);
-        load(&mut world, 1, 1);
+    let mut peak = 45;
+    for sequence in (2 << 20..).take(10) {
+        _ = world.request(0, |node, now| node.submit(job::chore(sequence), now));
+        world.run_for(seconds(2));
+        peak = peak.max(unsaved(&world));
     }
-    assert_eq!(world.node(0).admission(), Err(Backpressure::Unsaved));
+    assert!((48..=MOST_UNSAVED).contains(&peak), "{peak} chores were unsaved");
 }
 
 #[test]
@@ -730,7 +732,7 @@ fn steady_input_is_computed_before_its_close_however_long_a_save_takes() {
     let arrived = Arc::<AtomicUsize>::default();
     let mut world = World::running(job::doing_chores_and_counting(arrived.clone()), 3, each_second);
     (0..3).for_each(|node| world.slow_saves(node, seconds(15)));
-    let (mut most_unsaved, mut sequence, mut refused) = (0, 0, 0);
+    let (mut most_unsaved, mut sequence, mut refused, mut computed) = (0, 0, 0, 0);
     while sequence < 80 {
         let epoch = open(&world) + 1;
         world.run_until(|world| open(world) == epoch);
@@ -749,9 +751,11 @@ fn steady_input_is_computed_before_its_close_however_long_a_save_takes() {
         world.run_for(seconds(3) / 4);
         assert!(is_taken || unsaved(&world) / 2 >= 36, "a batch waits with under 12 s unsaved");
         let rows = if is_taken { rows } else { 0 };
+        computed += u64::from(is_taken);
         assert_eq!((arrived.swap(0, Ordering::Relaxed), open(&world)), (rows, epoch));
         most_unsaved = most_unsaved.max(epoch - world.node(0).ledger().state().first_epoch().0);
     }
+    assert!(computed >= 56, "only {computed} batches were taken");
     assert!(most_unsaved >= 45, "the epochs that are unsaved must have taken well over 10 s");
     assert!(world.node(0).status().checkpoint.is_some());
 }
@@ -765,8 +769,12 @@ fn so_it_is_if_the_closes_come_unevenly() {
         let counted = NewBatch { input: "counted".into(), ..job::chore(sequence) };
         let rows = counted.rows as usize;
         let epoch = world.send_rows(0);
-        send_until_taken(&mut world, job::chore(sequence));
-        send_until_taken(&mut world, counted);
+        for batch in [job::chore(sequence), counted] {
+            let (before, is_early) = (world.now, world.node(0).status().percent_unsaved < 50);
+            send_until_taken(&mut world, batch);
+            let most = if is_early { seconds(1) / 10 } else { seconds(5) };
+            assert!(world.now < before + most, "input waited in epoch {epoch}");
+        }
         world.run_for(Duration::from_millis(millis));
         assert_eq!(arrived.swap(0, Ordering::Relaxed), rows, "in epoch {epoch}");
         world.close(0, epoch);
@@ -803,6 +811,10 @@ fn a_member_that_never_saves_loses_its_workers_and_input_goes_on() {
     assert!(producer.run(&mut world, 15, |world| unsaved(world) < 10));
     producer.run(&mut world, 1, |_| false);
     producer.expect_no_wait_of_5_s();
+    assert!(
+        4 * (producer.offered - producer.refused) >= producer.offered,
+        "under a quarter was taken"
+    );
 
     producer.refused = 0;
     assert!(
