@@ -91,7 +91,8 @@ def test_a_table_that_cannot_have_keys_can_go_on_without_them(sites: Sites, topi
     after_writing(topic, tally, event("c", 1, 1, link(1, delta=1)))
     topic.disconnect()
     moved = topic.connect(site, SET_UP, MOVE, stderr=subprocess.PIPE, text=True)
-    assert "reading changes" in moved.stderr.readline()
+    # The first keyed connector of a broker also says that it has made the topic of notifications.
+    assert any("reading changes" in line for line in moved.stderr)
     topic.write([event("c", 2, 2, link(2, delta=1))], partition=0)
     assert "--no-keys" in moved.communicate(timeout=100)[1]
     topic.connect(site, SET_UP, "--no-keys")
