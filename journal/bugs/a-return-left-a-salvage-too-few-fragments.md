@@ -25,7 +25,11 @@ as late a mark as any, and was never excused again. So each node also has the la
 
 **Not built.** To rebuild everything later, with the node ready meanwhile, would break the promise for that time.
 
-**Cost.** A node that comes back rebuilds the unsaved batches again, as in release 0.6.
+**Cost.** A node that comes back rebuilds the unsaved batches again, as in release 0.6. In
+`sim latency --machines 48 --replicas 3 --slowdown 2 --weight 256 --shape ordinary --epochs 8 --freeze --thaw
+60`, with seeds 11 and 12, the nodes are ready after 35 to 39 s, where they took 1. Epochs are on time after 77 to 86 s,
+where they took 57 to 60. That compares two builds with other changes between them, and we did not bisect it. To try:
+excuse nodes from batches by the same count.
 
 **Tests.** `once_all_are_whole_again_any_promised_number_of_disks_has_enough_fragments`, and the finders'
 [two](../../reproductions/fixed/nodes_that_were_paused_leave_a_salvage_without_its_checkpoint.py)
