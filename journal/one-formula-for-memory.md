@@ -86,10 +86,10 @@ refuse it.
 
 ## One price for all rework
 
-The plan was a single price for each link in reach. We compared that with the measured peaks, and did not build it. It
-must be 1,648 bytes, for flagged pairs, which is 10 times a star's lapse and 5 times its cut. By the same sums, text
-sightings among merchants would be refused at under 40%, and a hub could be ignored only with three times today's room.
-So a link and an account have a price each.
+The plan was a single price for each link in reach. It must be 1,650 bytes, for flagged pairs, which is 10 times a
+star's lapse and 5 times its cut. `experiments/one-price-for-rework.patch` has it. Sightings over a year were then
+refused at 51% with pairs, and at 37 and 39% with merchants. Those of one midnight were refused at 19%. So a link and an
+account have a price each.
 
 ## What is left
 
