@@ -36,6 +36,7 @@ that answers depend on, so we left them.
 | History of the earlier steps | A sixteenth of their peak | 150 bytes a sighting was more than a dense graph's whole state. |
 | A date such as 2099 | It is no step until it is 20 years away, and the limit waits before it. | As one instant, it turned the limit off. |
 | What a batch can do | Each row says so as it is parsed, on any node. | The job can tell only where it has workers, so a spare would have taken a floor unpriced. |
+| A floor in a deep ring | Each link that it removes may move 64 accounts. | Two for each link [halted the job](bugs/a-floor-split-a-long-ring-and-halted-the-job.md). |
 | How other nodes learn of a floor | It commits alone. They price every key until their workers have heard it. | A count of keyed rows sent to every worker is a message for each worker and batch. |
 | A reserve and the buffers of a restore | The greater of the two | Their sum counted the buffers twice, since prices are peaks. |
 
@@ -94,6 +95,8 @@ account have a price each.
 ## What is left
 
 - **Sightings of one instant.** Their epoch cannot be split and stay exact.
+- **A step of a lapse in a deep ring** moves more accounts than it is priced for. Full nodes of one chain peaked at 91%,
+  and at 93% with text ids and flags. To price every account in each step would undo the gain.
 - **Ignoring a busy account does not free memory.** Cutting a star left 176 bytes more for each link, on a state of 85,
   as records, counts and sums. So a cluster that it would not fit must refuse it. A cut link that needs no record would
   change what is stored.

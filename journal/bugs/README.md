@@ -96,6 +96,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [a-first-load-of-many-merchants-outgrows-the-forecast](a-first-load-of-many-merchants-outgrows-the-forecast.md) | A first load of many merchants outgrew the memory forecast |
 | [a-first-start-that-stopped-bound-the-connector](a-first-start-that-stopped-bound-the-connector.md) | A first start that applied nothing stopped the connector for good |
 | [a-flagged-giant-took-fewer-sightings](a-flagged-giant-took-fewer-sightings.md) | A giant with many flags took a third fewer sightings |
+| [a-floor-split-a-long-ring-and-halted-the-job](a-floor-split-a-long-ring-and-halted-the-job.md) | A floor that fitted split a long ring, and halted the job |
 | [a-floor-that-was-pinned-ahead-halted-the-job](a-floor-that-was-pinned-ahead-halted-the-job.md) | A floor that was pinned ahead halted the job |
 | [a-forwarded-batch-got-503-for-want-of-room](a-forwarded-batch-got-503-for-want-of-room.md) | A forwarded batch got `503` for want of room |
 | [a-full-cluster-refused-removals](a-full-cluster-refused-removals.md) | A full cluster refused the rows that would empty it |

@@ -22,7 +22,7 @@ for kind, ids in itertools.product(sys.argv[1:] or CASES, ("numbers", "text")):
         shares.append(100 * cluster.sizes()[0] // cluster.mib)
         if shares[-1] < least:
             verdict(False, f"{kind} with {ids} stayed refused at {cluster.summary()}")
-        if cluster.send([batch(undoing, "pairs", 0, ids == "text", 50_000)], 1) == 0:
+        if cluster.send([batch(undoing, "pairs", 0, ids == "text", 20_000)], 1) == 0:
             verdict(False, f"{undoing} with {ids} were refused: {cluster.refusal}")
         cluster.let_all_lapse()
 verdict(True, f"input was refused at {shares} percent of the budget")

@@ -379,7 +379,7 @@ impl Memory {
         let part = |percent| self.smallest_budget / 100 * percent;
         let standing = most_workers * self.reserve.standing;
         let (reserve_margin, leeway) = match self.impact {
-            Impact { adds: false, .. } => (0, part(FREEING_MARGIN_PERCENT)),
+            Impact { adds: false, reworks: false, .. } => (0, part(FREEING_MARGIN_PERCENT)),
             Impact { reworks: true, .. } => {
                 (part(RESERVE_MARGIN_PERCENT), part(STANDING_MARGIN_PERCENT))
             }

@@ -62,15 +62,16 @@ impl Floors {
         self.0.retain(|&epoch, _| epoch >= first);
     }
 
-    /// How many of the `keys` these floors and the `offered` ones may drop, if there is any floor. That is all of
+    /// How many of the `keys` these floors and the `offered` ones may drop, if there is any floor: at most, and by
+    /// the sample alone. That is all of
     /// them, if fewer have come than were `acknowledged`.
     pub fn most_dropped(
         &self,
         keys: &KeyCensus,
         (offered, acknowledged): (&[Version], u64),
-    ) -> Option<u64> {
+    ) -> Option<[u64; 2]> {
         if self.0.values().map(|it| it.rows).sum::<u64>() < acknowledged {
-            return Some(keys.count);
+            return Some([keys.count; 2]);
         } else if self.0.is_empty() && offered.is_empty() {
             return None;
         }
@@ -81,6 +82,7 @@ impl Floors {
         };
         let sampled = keys.versions.len().max(1);
         let dropped = keys.versions.iter().flatten().filter(is_dropped).count();
-        Some(keys.count * sampled.min(dropped + sampled / ERROR_ONE_IN) as u64 / sampled as u64)
+        let most = sampled.min(dropped + sampled / ERROR_ONE_IN);
+        Some([most, dropped].map(|it| keys.count * it as u64 / sampled as u64))
     }
 }

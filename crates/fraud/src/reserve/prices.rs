@@ -44,7 +44,7 @@ pub struct Work {
     pub timed: u64,
     /// The keys that lapse or are dropped, and the bytes of the long ones.
     pub dropped_keys: (u64, u64),
-    /// The accounts that new links join to other rings.
+    /// The accounts that new links join to other rings, or that a floor parts from theirs.
     pub joined: u64,
     /// The accounts that it will have, and how many of them may be watched.
     pub accounts: u64,

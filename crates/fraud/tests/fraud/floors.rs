@@ -52,6 +52,16 @@ fn a_floor_reserves_for_the_keys_of_its_source_that_are_under_it() {
 }
 
 #[test]
+fn a_floor_over_a_few_links_of_a_long_ring_reserves_for_moving_every_account() {
+    let link = |it: u64| {
+        let op = Op::Link { key: it.to_string().into(), pair: (it, it + 1), until: None };
+        row("cards", 1 + u128::from(it * 37 % 100), op)
+    };
+    let run = after(|run| run.feed(KEYED_LINKS, &Vec::from_iter((0..LINKED).map(link))));
+    assert!(reserved(&run, KEYED_LINKS, &[row("cards", 6, Op::Floor)]) > 3 * MUCH / 2);
+}
+
+#[test]
 fn an_acknowledged_floor_reserves_for_every_key_until_the_worker_has_heard_it() {
     for (version, drops_all) in [(2, false), (3, true)] {
         let mut run = lasting();
