@@ -68,6 +68,11 @@ impl Stream {
         self.top
     }
 
+    /// When its last change committed or its last snapshot began, by the database's clock.
+    pub fn last_commit(&self) -> Option<i64> {
+        self.points().map(|it| it.time).max().max(self.snapshots.last_began_at())
+    }
+
     /// No new row gets a lower version.
     pub fn horizon(&self) -> u128 {
         self.horizons[0].0.version() + u128::from(self.horizons[0].1)
@@ -152,7 +157,7 @@ impl Stream {
         self.begins_with(row)
             && (row.is_of_standby
                 || self.points().any(is_ahead)
-                || began.is_of_mysql
+                || row.is_at_end_of_files
                     && (self.lanes.iter().filter_map(|it| it.0.last_in_files()).max())
                         .is_some_and(|it| it.0 <= read_at && it.1 > Position(began.place)))
     }

@@ -57,6 +57,9 @@ pub struct Load {
     /// Files whose rows were loaded before are only gone through again. Skip them, whatever has changed since
     #[arg(long)]
     skip_loaded: bool,
+    /// If release 0.6 sent any of this log of `pair_changes`, send each unlinked pair again from its last unlink on
+    #[arg(long)]
+    redo_unlinks: bool,
     /// No file is a part of another that is loaded with it, or of a larger one that was loaded before
     #[arg(long)]
     new: bool,
@@ -291,7 +294,7 @@ impl Load {
         let mut started = start.check().await?;
         let resumed = BTreeSet::from_iter(started.marks.iter().map(|it| it.key.clone()));
         let unfinished = started.unfinished(0).await?;
-        self.keys.begin(&client, files.iter().map(|it| it.rows).sum()).await?;
+        self.keys.begin(&client, &columns, files.iter().map(|it| it.rows).sum()).await?;
         if let Some(era) = era {
             era.take(&client).await?;
         }
@@ -343,7 +346,7 @@ impl Load {
                     sender
                         .progress
                         .suspend(|| self.report(file, it.was_loaded && file.rows > 0))?;
-                    if !it.was_loaded || resumed.contains(&file.mark_key) {
+                    if !it.was_loaded || self.redo_unlinks || resumed.contains(&file.mark_key) {
                         own.push(file.clone());
                         is_old |= it.writing.is_none();
                     }
@@ -355,8 +358,14 @@ impl Load {
             }
         }
 
-        if is_old {
-            mend(&sender, own).await?;
+        if is_old && (self.redo_unlinks || !self.skip_loaded) {
+            // Epochs must say `loading` meanwhile, also if every file was loaded already.
+            if started.marks.is_empty() {
+                let mark = Mark::new(&own[0].mark_key, &own[0].path)?;
+                mark.set(&client).await?;
+                started.marks.push(mark);
+            }
+            mend(&sender, own, self.redo_unlinks).await?;
         }
         let marks = started.marks;
         let mut last_epoch = saved.iter().map(|it| it.epoch).max().unwrap_or_default();

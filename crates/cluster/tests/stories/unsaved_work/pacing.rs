@@ -26,6 +26,13 @@ fn saves_that_are_too_slow_for_the_input_never_stop_it_for_5_s() {
     }
 }
 
+/// A save of a minute shows no progress here, and a chore is a fiftieth of the limit.
+#[test]
+#[should_panic(expected = "times in a row")]
+fn known_bug_input_still_stops_if_a_save_outlasts_the_room_that_was_kept_for_it() {
+    with_saves_of(15, 75).1.expect_no_wait_of_5_s();
+}
+
 #[test]
 fn saves_that_end_in_time_delay_no_input() {
     assert_eq!(with_saves_of(2, 60).1.refused, 0);
@@ -56,6 +63,8 @@ fn every_node_gets_its_turn_whatever_it_estimates() {
         let end = world.now + seconds(2);
         world.run_until(|world| agree(world) || !is_under(world) || world.now >= end);
         assert!(world.now < end, "one node holds input, and another takes it");
+        let is_early = world.node(world.leader(0)).status().percent_unsaved < 70;
+        assert!(!is_early || !is_under(&world) || world.node(strict).admission().is_ok());
         has_paced |= is_under(&world) && world.node(strict).admission().is_err();
         let batch = NewBatch { rows: 1, payload: encode_batch(&[0u64]), ..job::chore(sequence) };
         world.act(world.leader(0), |node, now| node.submit(batch, now));

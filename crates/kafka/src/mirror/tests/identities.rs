@@ -40,7 +40,7 @@ fn a_table_that_is_gone_loses_its_links_though_format_6_sent_them() {
     for (to, table) in [(1, "links"), (2, "links_1")] {
         cluster.take(0, 1, &event("c", to, &of(table, to, ""), 1));
     }
-    cluster.mirror = cluster.mirror.clone().renewed();
+    cluster.mirror = cluster.mirror.clone().renewed(None);
     cluster.hints.gone_table.push("shop.pay.links".into());
     cluster.wait();
     assert_eq!(cluster.accounts(), [2]);
@@ -64,7 +64,7 @@ fn a_time_in_a_key_is_the_same_however_many_zeros_end_it() {
         for mut cluster in [Cluster::new(), Cluster::of_format_6()] {
             cluster.try_take(0, &key(read), &event("r", 1, &of("links", 1, "last"), 1)).unwrap();
             cluster.try_take(0, &key("01"), &event("c", 5, &of("links", 2, ""), 2)).unwrap();
-            cluster.mirror = cluster.mirror.clone().renewed();
+            cluster.mirror = cluster.mirror.clone().renewed(None);
             cluster.try_take(1, &key(changed), &event("u", 2, &of("links", 3, ""), 3)).unwrap();
             assert_eq!(cluster.accounts(), [2, 5]);
         }
@@ -93,6 +93,26 @@ fn a_key_of_another_type_or_encoding_stops_the_connector() {
         cluster.try_take(0, new, &reading).unwrap();
         cluster.wait();
         assert_eq!(cluster.accounts(), [2]);
+    }
+}
+
+#[test]
+fn a_key_that_mysql_spells_in_two_ways_stops_the_connector_if_a_schema_shows_that() {
+    let (float, year) = (json!({"type": "float"}), json!({"name": "io.debezium.time.Year"}));
+    for (kind, value, connector, stops) in [
+        (&float, json!(123_456.79), "mysql", true),
+        (&float, json!(123_457.0), "mysql", false),
+        (&float, json!(0.1), "mysql", false),
+        (&float, json!(123_456.79), "postgresql", false),
+        (&year, json!(1900), "mysql", true),
+        (&year, json!(2000), "mysql", false),
+    ] {
+        let mut field = kind.clone();
+        field["field"] = "id".into();
+        let key = json!({"schema": {"fields": [field]}, "payload": {"id": value}}).to_string();
+        let insert = event("c", 1, &json!({"connector": connector, "lsn": 1}), 1);
+        let (change, read) = crate::encoding::tests::change_of(&key, &insert.to_string());
+        assert_eq!((change.is_none(), read.is_err()), (stops, stops), "{value}");
     }
 }
 
@@ -187,6 +207,10 @@ fn a_mark_of_deletion_is_read_by_its_type_and_a_far_time_is_never_guessed() {
         ("=gone", None, json!("gone    "), Some(false)),
         ("=gone", None, json!("GONE"), None),
         ("=gone", None, json!(1), None),
+        ("!=0", None, json!("AA=="), None),
+        ("", None, json!("AA=="), None),
+        ("=AQ==", None, json!("AA=="), Some(true)),
+        ("=AQ==", None, json!("AQ=="), Some(false)),
     ] {
         assert_eq!(
             linked(&format!("valid_to{mark}"), kind, value.clone()),
