@@ -5,8 +5,8 @@
 
 Three nodes hold the brief's graph, and take the plain `upgrade`. $TIDEWATER_LAST names the old program.
 The script stands in for a cgroup and a supervisor: it kills a node that passes its budget, and starts it again. No node
-may pass it, and the cluster must take input afterwards, on the old build if the upgrade is refused or undone for memory.
-With `--roomy` the nodes have three quarters more, and it may be neither.
+may pass it, and the cluster must take input afterwards, on the old build if the upgrade is refused or undone for
+memory. With `--roomy` the nodes have three quarters more, and it may be neither.
 
 With `--control` the new build is a copy of release 0.5, so nothing is converted. With `--late` two nodes
 convert what three had held, which must undo the upgrade, and kill no node.
