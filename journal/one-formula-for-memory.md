@@ -95,8 +95,9 @@ account have a price each.
 ## What is left
 
 - **Sightings of one instant.** Their epoch cannot be split and stay exact.
-- **A step of a lapse in a deep ring** moves more accounts than it is priced for. Full nodes of one chain peaked at 91%,
-  and at 93% with text ids and flags. To price every account in each step would undo the gain.
+- **A deep ring that is no chain,** such as a ladder, can move more accounts than its lost links are priced for. Only
+  [chains](bugs/links-that-left-a-chain-outgrew-their-price.md) and floors are priced for pieces. The shares above were
+  measured before that, and graphs with many accounts of two links now reach less.
 - **Ignoring a busy account does not free memory.** Cutting a star left 176 bytes more for each link, on a state of 85,
   as records, counts and sums. So a cluster that it would not fit must refuse it. A cut link that needs no record would
   change what is stored.

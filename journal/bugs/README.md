@@ -433,6 +433,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [links-between-old-rings-kill-the-node](links-between-old-rings-kill-the-node.md) | Links that join small, old rings kill the nodes at every replay |
 | [links-far-from-a-limit-kill-the-node](links-far-from-a-limit-kill-the-node.md) | Plain links that take devices across a limit from far away kill a node at every replay |
 | [links-passed-unlinks-of-their-millisecond](links-passed-unlinks-of-their-millisecond.md) | Links passed the unlinks of their millisecond |
+| [links-that-left-a-chain-outgrew-their-price](links-that-left-a-chain-outgrew-their-price.md) | Links that left a chain outgrew their price |
 | [live-session-was-gone-for-its-second-input](live-session-was-gone-for-its-second-input.md) | A live session got `410` for its second input |
 | [load-adds-links-marked-with-a-minus](load-adds-links-marked-with-a-minus.md) | `load` added links that a column marked with `-` |
 | [load-advises-an-end-line-that-is-a-row](load-advises-an-end-line-that-is-a-row.md) | `load` advises a line `end` where that is a row |

@@ -27,6 +27,8 @@ const COUNTED_ACCOUNT: u64 = 40;
 /// For a key that lapses or is dropped, beyond the key's own bytes, and for a keyed row, whose key may be of any length.
 const DROPPED_KEY: u64 = 200;
 const KEYED_ROW: u64 = 600;
+/// A link that leaves a chain moves a whole piece of it, which is taken to have so many accounts.
+const PIECE: u64 = 16;
 /// What an epoch leaves as history is about this part of its peak.
 const HISTORY_ONE_IN: u64 = 16;
 
@@ -49,6 +51,8 @@ pub struct Work {
     /// The accounts that it will have, and how many of them may be watched.
     pub accounts: u64,
     pub watched: u64,
+    /// How many of them have two links, as in a chain.
+    pub chained: u64,
     /// How many of them are new, how many have a new text id, and how many have their links counted afresh.
     pub new: u64,
     pub named: u64,
@@ -61,7 +65,8 @@ pub struct Work {
 impl Work {
     pub fn bytes(self) -> u64 {
         // The muted end of a link is shared with at least one other.
-        let moved = (2 * self.gone + self.reworked * 3 / 2 + self.joined).min(self.accounts);
+        let ends = 2 * self.gone + self.reworked * 3 / 2 + self.joined;
+        let moved = (ends + (self.gone * PIECE).min(self.chained)).min(self.accounts);
         // New accounts that come together are read as one part.
         let settled = if self.is_settled { moved + self.new / 2 } else { 0 };
         self.rows * ROW

@@ -167,6 +167,13 @@ fn the_reserve_for_a_lapse_is_standing() {
     assert!(reserve.standing > MUCH && reserve.standing == reserve.own, "{reserve:?}");
 }
 
+#[test]
+fn a_few_links_that_leave_a_chain_reserve_for_moving_most_of_it() {
+    let chain = Vec::from_iter((0..LINKED).map(|it| (it, it + 1, 1i8)));
+    let unlinks = Vec::from_iter(chain.iter().step_by(20).map(|it| (it.0, it.1)));
+    assert!(reserved(&after(|run| run.feed(LINKS, &chain)), UNLINKS, &unlinks) > MUCH);
+}
+
 /// A restart counts afresh what the epochs before it have kept up to date.
 #[test]
 fn the_reserve_for_a_lapse_is_the_same_after_a_restart() {
