@@ -274,6 +274,7 @@ its title, a decision opens with its topic in bold and a one-line summary, and a
 | [small-machines](small-machines.md) | Find what limits a cluster of 250 machines that have one core each. |
 | [suspicions](suspicions.md) | Not a decision: what was only suspected, or seen once, at cef0337, and what came of it. |
 | [test-time](test-time.md) | Compile the product once for all the tests. A cold run on two cores still takes 21 minutes. |
+| [the-scorecard-after-pacing](the-scorecard-after-pacing.md) | Pacing input and the new admission cost under 5% of CPU, bytes and memory. |
 | [timing-0.6](timing-0.6.md) | On five fresh `ordinary` seeds a change takes 8 to 15 µs, against an aim of 6. Seven awkward shapes and three large reads are slower than in 0.5, and `team` is far from its aims. |
 | [traced-runs](traced-runs.md) | Find which machines, queues and waits make an epoch late on the target's cluster. |
 | [unseen-workloads](unseen-workloads.md) | Try 31 workloads that the job was not tuned on. Chains were fixed; a lost anchor is still slow. |

@@ -41,6 +41,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [history-filled-the-disks](history-filled-the-disks.md) | History filled the disks, and input stayed refused after it had expired |
 | [hub-near-its-limit-refuses-all-links](hub-near-its-limit-refuses-all-links.md) | A hub near its limit gets all links refused, and the row that would lift the limit |
 | [hung-readers-hold-up-look-ups](hung-readers-hold-up-look-ups.md) | One node's hung reading threads hold up every look-up |
+| [ids-were-forgotten-within-seconds](ids-were-forgotten-within-seconds.md) | A batch's id could be forgotten within seconds |
 | [input-stopped-for-a-whole-save](input-stopped-for-a-whole-save.md) | Input stopped for the whole of a slow save |
 | [job-outgrows-its-forecast](job-outgrows-its-forecast.md) | A job that outgrows its forecast kills its nodes at every replay |
 | [kafka-counts-flattened-events-as-inserts](kafka-counts-flattened-events-as-inserts.md) | Flattened Debezium events counted as inserts |
@@ -325,7 +326,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [hung-saver-stops-input-each-time-it-is-taken-back](hung-saver-stops-input-each-time-it-is-taken-back.md) | A member whose saves hang stopped input each time that it was taken back |
 | [idle-cluster-answers-no-look-up-after-a-job-change](idle-cluster-answers-no-look-up-after-a-job-change.md) | After a job change, an idle cluster answers no look-up of the latest epoch |
 | [idle-cluster-rewrites-its-checkpoint](idle-cluster-rewrites-its-checkpoint.md) | An idle cluster rewrites its checkpoint |
-| [ids-were-forgotten-within-seconds](ids-were-forgotten-within-seconds.md) | A batch's id could be forgotten within seconds |
 | [ignoring-a-busy-account-took-quadratic-time](ignoring-a-busy-account-took-quadratic-time.md) | Ignoring a busy account took quadratic time |
 | [ignoring-all-columns-dropped-op-and-until](ignoring-all-columns-dropped-op-and-until.md) | `--ignore '*'` turned keyed deletes into links |
 | [incremental-snapshot-doubled-rows](incremental-snapshot-doubled-rows.md) | An incremental snapshot doubled every row |

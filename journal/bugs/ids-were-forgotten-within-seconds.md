@@ -1,6 +1,6 @@
 # A batch's id could be forgotten within seconds
 
-**Fixed.**
+**Partly fixed.** It remains above about 170 batches a second.
 
 **Found by** [a trial of a checkout](../checkout.md).
 
@@ -15,7 +15,12 @@ seconds, and depend on no time of day, so this holds in a replay too. A shorter 
 **Not chosen.** [An earlier patch](../../experiments/ids-last-for-a-time.patch) kept ids for all of `keep`, by closing
 times. That is an hour of ids in every snapshot, and no help in a replay.
 
-**Cost.** A cluster with quick epochs has as many ids as it would on the default timer, and still a million at most.
+**What failed.** At first any number of ids lasted for that time. With epochs of 100 ms and batches of one row, they
+filled a node of 384 MiB, and `restore_of_many_small_batches_outgrows_the_memory.py` got 367,000 batches taken in 420 s,
+where it had got 500,000 in about 100. So only the latest 50,000 are kept for their time:
+`only_a_twentieth_of_the_most_ids_outlast_their_epochs`.
+
+**Cost.** Those take up to 10 MB.
 About twenty tests that close epochs until an id is forgotten now set `keep = "0s"`.
 
 **Test.** `an_id_lasts_a_second_for_each_retained_epoch_however_quickly_they_close`.

@@ -200,8 +200,7 @@ fn a_slow_replay_and_a_slow_save_do_not_add_up_to_30_s_without_a_new_epoch() {
 }
 
 /// The replay is then near its limit, and the save after it hangs.
-#[test]
-fn after_sixteen_faults_a_slow_replay_still_ends_in_time() {
+fn replay_after_sixteen_faults() -> (World, Producer, Duration) {
     let (mut world, mut producer) = (with_chores(each_second), Producer::default());
     fail_while_saving(&mut world, &mut producer, 16);
     let (failed_at, epoch) = (world.now, Epoch(open(&world)));
@@ -212,6 +211,23 @@ fn after_sixteen_faults_a_slow_replay_still_ends_in_time() {
     producer.run(&mut world, 30, |world| has_announced(world, epoch));
     let took = world.now - failed_at;
     assert!(took < seconds(30), "the recovery is late: {took:?}");
+    (world, producer, failed_at)
+}
+
+#[test]
+fn after_sixteen_faults_a_slow_replay_still_ends_in_time() {
+    replay_after_sixteen_faults();
+}
+
+#[test]
+#[should_panic(expected = "new input is late")]
+fn known_bug_after_sixteen_faults_new_input_waits_for_a_save_that_hangs() {
+    let (mut world, mut producer, failed_at) = replay_after_sixteen_faults();
+    let before = unsaved(&world);
+    producer.run(&mut world, 30, |world| unsaved(world) > before);
+    let first_with_input = Epoch(open(&world));
+    producer.run(&mut world, 30, |world| has_announced(world, first_with_input));
+    assert!(world.now < failed_at + seconds(30), "new input is late: {:?}", world.now - failed_at);
 }
 
 fn with_slow_saves(config: &mut Config) {

@@ -318,6 +318,10 @@ impl BatchIds {
         while self.forget_oldest_before(epoch) {}
     }
 
+    pub fn forget_down_to(&mut self, most: u64, epoch: Epoch) {
+        while self.remembered > most && self.forget_oldest_before(epoch) {}
+    }
+
     fn forget_oldest_before(&mut self, epoch: Epoch) -> bool {
         let Some(oldest) = self.by_epoch.first_entry().filter(|oldest| *oldest.key() < epoch)
         else {

@@ -296,6 +296,11 @@ impl Epochs {
         self.ids.forget_before(horizon);
     }
 
+    /// Forgets the oldest ids before `horizon`, until at most so many are left in all.
+    pub fn thin_ids(&mut self, most: u64, horizon: Epoch) {
+        self.ids.forget_down_to(most, horizon);
+    }
+
     /// Decides whether the epoch that is closing is a bulk load. There is at most one between two
     /// sealed checkpoints. If each could take the checkpoint from the last, a run of them would never
     /// be announced; and if the last could not be saved, the next would only wait in vain.

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidewater_progress::{Epoch, Generation};
 
 use super::backups::{KeptBackup, Pins};
-use super::batch_ids::ages::IDS_LAST_SINCE_FORMAT;
+use super::batch_ids::ages::{IDS_LAST_SINCE_FORMAT, TIMED_ONE_IN};
 use super::checkpoints::{self, Checkpoints};
 use super::command::{Action, BatchHeader, ClusterSettings, Command, Descriptor, SavedChunk};
 use super::format_gate::has_first_build;
@@ -800,12 +800,14 @@ pub(super) fn announce(state: &mut State, changes: &mut Changes) {
     state.sections.leaps.follow_announcements(state.unannounced(), state.clock);
     // The latest epoch is one of those whose ids are retained.
     let horizon = state.announcements.horizon(retained.saturating_sub(1));
-    let horizon = match state.keep().filter(|_| state.format >= IDS_LAST_SINCE_FORMAT) {
+    let timed = match state.keep().filter(|_| state.format >= IDS_LAST_SINCE_FORMAT) {
         Some(keep) => {
             let (ticks, now) = (retained.min(keep.as_secs()), (state.clock, state.unannounced()));
             horizon.min(state.sections.id_ages.announced_before(ticks, now))
         }
         None => horizon,
     };
-    state.epochs.age_ids(horizon, state.unannounced());
+    let most_timed = state.settings.max_remembered_batches / TIMED_ONE_IN;
+    state.epochs.age_ids(timed, state.unannounced());
+    state.epochs.thin_ids(most_timed, horizon);
 }

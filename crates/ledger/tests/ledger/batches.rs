@@ -181,6 +181,21 @@ fn an_id_lasts_a_second_for_each_retained_epoch_however_quickly_they_close() {
 }
 
 #[test]
+fn only_a_twentieth_of_the_most_ids_outlast_their_epochs() {
+    let mut world = World::with(3, 0, |it| {
+        (it.retained_epochs, it.keep, it.max_remembered_batches) = (60, seconds(3600), 100);
+    });
+    world.machines.iter_mut().for_each(|machine| machine.clock_ahead = Some(seconds(100_000)));
+    world.run_for(seconds(2));
+    for epoch in 0..80 {
+        (epoch < 8).then(|| world.submit(0, batch(epoch, None)).unwrap());
+        finish(&mut world, epoch);
+    }
+    assert_eq!(world.submit(1, batch(2, None)), Err(Failure::Forgotten));
+    assert_eq!(world.submit(1, batch(3, None)), acknowledged(3));
+}
+
+#[test]
 fn an_id_does_not_age_in_a_stall_nor_by_the_backlog_that_ends_it() {
     let mut world = World::with(3, 0, |config| config.retained_epochs = 3);
     world.submit(0, batch(5, None)).unwrap();

@@ -1,6 +1,6 @@
 //! Keeps batch ids for a time, since epochs may close so quickly that a sender's retry outlasts any number of them.
 //!
-//! The time is a tick for each retained epoch. So no cluster has more ids than it would have on the default timer.
+//! The time is a tick for each retained epoch.
 
 use std::collections::VecDeque;
 
@@ -9,6 +9,9 @@ use tidewater_progress::Epoch;
 
 /// The first format in which ids last for a time.
 pub const IDS_LAST_SINCE_FORMAT: u32 = 20;
+
+/// Ids are kept for their time only within this part of the most that are remembered, since more would fill a small node.
+pub const TIMED_ONE_IN: u64 = 20;
 
 /// About so many ticks are noted, so an id may last longer by that part of its time.
 const NOTES: u64 = 30;
