@@ -201,10 +201,23 @@ def test_an_upgrade_keeps_the_look_ups_and_feeds_of_the_epochs_before_it(
     sites: Sites, monkeypatch: pytest.MonkeyPatch
 ) -> None:
     (site := sites(nodes=1)).pass_epochs(3)
-    paths = ["/v1/accounts/7?epoch=0", "/v1/accounts/7?epoch=2", "/v1/rings?epoch=1", "/v1/epochs/1/changes"]
+    paths = ["/v1/accounts/7?epoch=0", "/v1/accounts/7?epoch=2", "/v1/rings?epoch=1"]
 
-    def read() -> list[list[str]]:
-        return [sorted(site.ask(it).splitlines()) for it in paths]
+    def rows(path: str) -> list[list[str]]:
+        return [it.split(",") for it in site.ask(path).splitlines()[1:]]
+
+    def rings(epoch: int) -> dict[str, str]:
+        return {it[0]: it[1] for it in rows(f"/v1/outputs/rings?epoch={epoch}") if it[0] != it[1]}
+
+    def read() -> list[object]:
+        # Two requests may give a feed different rows, so it is judged by where it leads.
+        feed, old, new = rows("/v1/epochs/1/changes"), rings(0), rings(1)
+        renamed = {subject: ring for kind, subject, ring in feed if kind == "rename"}
+        members = {it: it for it in renamed} | old
+        followed = {it: renamed.get(ring, ring) for it, ring in members.items()}
+        followed |= {subject: ring for kind, subject, ring in feed if kind == "move"}
+        assert {it: ring for it, ring in followed.items() if it != ring} == new != old
+        return [old, new, *(site.ask(it) for it in paths)]
 
     before = read()
     upgrade(site, monkeypatch)

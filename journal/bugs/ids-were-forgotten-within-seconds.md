@@ -17,8 +17,8 @@ times. That is an hour of ids in every snapshot, and no help in a replay.
 
 **What failed.** At first any number of ids lasted for that time. With epochs of 100 ms and batches of one row, they
 filled a node of 384 MiB, and `restore_of_many_small_batches_outgrows_the_memory.py` got 367,000 batches taken in 420 s,
-where it had got 500,000 in about 100. So only the latest 50,000 are kept for their time:
-`only_a_twentieth_of_the_most_ids_outlast_their_epochs`.
+where it had got 500,000 in about 100. The machine was also very busy, so that run alone does not prove the cause. Now
+only the latest 50,000 are kept for their time: `only_a_twentieth_of_the_most_ids_outlast_their_epochs`.
 
 **Cost.** Those take up to 10 MB.
 About twenty tests that close epochs until an id is forgotten now set `keep = "0s"`.
