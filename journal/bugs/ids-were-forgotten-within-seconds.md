@@ -20,7 +20,10 @@ filled a node of 384 MiB, and `restore_of_many_small_batches_outgrows_the_memory
 where it had got 500,000 in about 100. The machine was also very busy, so that run alone does not prove the cause. Now
 only the latest 50,000 are kept for their time: `only_a_twentieth_of_the_most_ids_outlast_their_epochs`.
 
-**Cost.** Those take up to 10 MB.
-About twenty tests that close epochs until an id is forgotten now set `keep = "0s"`.
+**Cost.** Those take up to 10 MB, which can still tip a node that is at its limit. On four cores that script passed five
+runs of five, in 89 to 98 s. On 32 cores, where an empty node is larger, it ran out of time in both runs. In the one
+that we watched, it took nothing for the last 170 s. It passed there before this change, and with `--keep 0s`. To try:
+forget those ids while memory refuses input. About twenty tests that close epochs until an id is forgotten now set
+`keep = "0s"`.
 
 **Test.** `an_id_lasts_a_second_for_each_retained_epoch_however_quickly_they_close`.
