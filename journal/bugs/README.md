@@ -70,6 +70,7 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [tests-can-pass-without-testing](tests-can-pass-without-testing.md) | Three tests could pass without reaching their case |
 | [tiny-costly-epochs-outrun-the-limit](tiny-costly-epochs-outrun-the-limit.md) | Tiny but costly epochs outrun the limit on unsaved work |
 | [two-resumed-nodes-elect-a-false-entry](two-resumed-nodes-elect-a-false-entry.md) | Two resumed nodes got a false entry elected |
+| [two-thin-links-stall-a-replay](two-thin-links-stall-a-replay.md) | Two thin links of five stall a replay |
 | [waiting-replicas-slowed-the-one-that-caught-up](waiting-replicas-slowed-the-one-that-caught-up.md) | Waiting replicas slowed the one that was catching up |
 | [write-during-an-append-passes-for-our-own](write-during-an-append-passes-for-our-own.md) | Another program's write, during an append of fragments, passed for the node's own |
 | [wrong-guess-restarts-every-replica](wrong-guess-restarts-every-replica.md) | A wrong guess restarts every replica |
@@ -752,7 +753,6 @@ faults at their worst moments. What is not wholly fixed, unless it is only in a 
 | [two-loads-at-once-miss-their-overlap](two-loads-at-once-miss-their-overlap.md) | Two loads that began together missed their overlap |
 | [two-slow-disks-hold-up-a-save](two-slow-disks-hold-up-a-save.md) | Two slow disks of five hold up a save for minutes |
 | [two-thin-links-hold-up-input](two-thin-links-hold-up-input.md) | Two nodes of five on thin links hold up all input |
-| [two-thin-links-stall-a-replay](two-thin-links-stall-a-replay.md) | Two thin links of five stall a replay |
 | [uneven-closes-hold-back-batches](uneven-closes-hold-back-batches.md) | Batches are held back for a cut if closes come unevenly |
 | [unknown-cannot-be-settled-in-a-stall](unknown-cannot-be-settled-in-a-stall.md) | In a long stall, an unknown outcome can never be settled |
 | [unreadable-block-in-the-log-is-a-crash-loop](unreadable-block-in-the-log-is-a-crash-loop.md) | A bad sector in the log was a crash loop |

@@ -10,6 +10,9 @@ majority. And if clocks had stepped back and the leader restarted, setting them 
 
 **Cause.** What a node knew of the time died with its process.
 
+**A fault of the fix.** The note was at first closed to a group that had been let into the folder, which
+`a_start_makes_old_files_private…` saw only now and then. That test now waits for it.
+
 **Fix.** Linux has a clock that nobody can set, and that runs from the boot. A node notes the time that it expects
 against that clock, with the boot's id, in the file `tidewater-clock`. A run in the same boot goes on as if it had only
 been paused. So a true outage of any length is believed at once, and a leap is not. The note is written again only if

@@ -1,6 +1,6 @@
 # Two thin links of five stall a replay
 
-**Fixed.**
+**Partly fixed.** In one run of three in the test command, input still waited for 40 s, and a closed epoch for 19.
 
 **Found by** an independent test of the core.
 
@@ -23,4 +23,4 @@ as a node stands out in them. In the script, a closed epoch now waits 17 s and i
 leader's link.
 
 **Tests.** `nor_do_they_hold_up_a_replay_behind_long_queues`, whose epoch took 60 s, and
-[the script](../../reproductions/fixed/two_thin_links_of_five_stall_epochs_for_a_minute.py).
+[the script](../../reproductions/open/two_thin_links_of_five_stall_epochs_for_a_minute.py).

@@ -27,6 +27,11 @@ pub fn replace_private(path: &Path, contents: &str) -> Result<()> {
         .with_context(|| format!("cannot write {}", path.display()))
 }
 
+/// The same for a file in a data folder, which a group can read if it has been let into that.
+pub(crate) fn replace_in_folder(path: &Path, contents: &str) -> io::Result<()> {
+    replace_with_mode(path, contents, private::mode_at(path)?)
+}
+
 fn replace_with_mode(path: &Path, contents: &str, mode: u32) -> io::Result<()> {
     let draft = path.with_added_extension("new");
     private::remove_if_present(&draft)

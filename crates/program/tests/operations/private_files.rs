@@ -50,10 +50,16 @@ fn a_start_makes_old_files_private_unless_a_group_has_been_let_into_the_folder()
     let (site, node) = Site::with_one_node(1);
     let folder = site.path("data-0");
     drop(node);
+    let note = folder.join("tidewater-clock");
+    std::fs::remove_file(&note).ok();
     open_up(tree(&folder), 0o755);
     let node = site.node(0);
     site.wait_until_ready(0);
     site.load();
+    // A running node writes it a moment after it is ready, if the machine tells its boots apart.
+    for _ in (0..100).take_while(|_| !note.exists()) {
+        std::thread::sleep(std::time::Duration::from_millis(50));
+    }
     drop(node);
     for path in tree(&folder) {
         assert_eq!(path.metadata().unwrap().mode() & 0o047, 0o040, "{path:?}");

@@ -63,7 +63,7 @@ impl ClockNote {
         let text = serde_json::to_string(&Note { boot: self.boot.clone()?, as_of, times }).ok()?;
         let (path, (done, outcome)) = (self.path.clone(), oneshot::channel());
         let write = move || {
-            let outcome = durable::replace_private(&path, &text);
+            let outcome = durable::replace_in_folder(&path, &text);
             done.send(outcome.inspect_err(|_| drop(std::fs::remove_file(&path))).ok())
         };
         // It has a thread of its own, so that a disk which hangs does not keep the node from stopping.

@@ -27,7 +27,11 @@ pub(crate) fn outsiders_of(folder: &Metadata) -> u32 {
 
 /// Makes a file that does not exist yet, and opens it to read and write.
 pub(crate) fn create_new(path: &Path) -> io::Result<File> {
-    create_with_mode(path, 0o640 & !outsiders_of(&folder_of(path)?))
+    create_with_mode(path, mode_at(path)?)
+}
+
+pub(super) fn mode_at(path: &Path) -> io::Result<u32> {
+    Ok(0o640 & !outsiders_of(&folder_of(path)?))
 }
 
 /// Makes an empty file, in place of any of that name. A link of that name is not followed.

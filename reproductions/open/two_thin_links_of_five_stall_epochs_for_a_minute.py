@@ -1,5 +1,6 @@
 # Runs only when named.
 # Needs nft.
+# Racy: in most runs, both thin nodes lose their workers in time.
 """Two followers of five come to receive only 1 Mbit/s, through queues that are long enough to lose next to nothing.
 Producers send 9,000 links a second to the other three, which are sound, and a majority.
 
