@@ -11,8 +11,8 @@ use tidewater_ledger::{NodeId, OLDEST_FORMAT, latest_format};
 
 use super::ballast::{BALLAST, Ballast};
 use super::files::{
-    FRAGMENTS, LOG, LOG_FILE, SETTINGS, UNUSED, VOUCHED, is_bad_block, is_full, read_patiently,
-    side_by_side, sync_dir,
+    CLOCK, FRAGMENTS, LOG, LOG_FILE, SETTINGS, UNUSED, VOUCHED, is_bad_block, is_full,
+    read_patiently, side_by_side, sync_dir,
 };
 use super::quarantine::{self, QUARANTINE};
 use super::room_probe::RoomProbe;
@@ -104,9 +104,10 @@ impl Folder {
     fn shut_out(&self, users: u32) -> Result<()> {
         let is_closed = private::restrict(users, &self.path).is_ok();
         let outsiders = private::outsiders_of(&self.lock.0.metadata()?);
-        for name in
-            ["owner", DISOWNED, BALLAST, LOG, FRAGMENTS, QUARANTINE, SETTINGS, UNUSED, VOUCHED]
-        {
+        for name in [
+            "owner", DISOWNED, BALLAST, CLOCK, LOG, FRAGMENTS, QUARANTINE, SETTINGS, UNUSED,
+            VOUCHED,
+        ] {
             let path = self.path.join(name);
             if let (Err(error), false) = (private::shut_out(outsiders, &path), is_closed) {
                 bail!(
